@@ -114,7 +114,7 @@ export class Delivery {
       const same = [...parcel.refusers.values()].filter((reason) => reason === fate.reason);
       if (same.length >= this.cluster.overlap && FINAL.includes(fate.reason)) {
         parcel.settle(fate);
-      } else if (same.length >= this.cluster.overlap) {
+      } else if (same.length >= this.cluster.overlap && fate.reason !== "no_room") {
         parcel.refusal ??= fate.reason;
       }
     }
@@ -122,7 +122,10 @@ export class Delivery {
 
   private finish(): void {
     for (const parcel of this.parcels.filter(({ settled }) => !settled)) {
-      const { refusal: objection, entry } = parcel;
+      const { refusal, entry, refusers } = parcel;
+      // Each validator has only a part of an account's room, so all have been asked before that is believed.
+      const full = [...refusers.values()].filter((reason) => reason === "no_room").length >= this.cluster.quorum;
+      const objection = refusal ?? (full ? "no_room" : undefined);
       parcel.settle(objection && untaken.has(entry) ? { type: "unknown", objection } : UNKNOWN);
     }
   }

@@ -104,6 +104,7 @@ const Reason = choice(
   "old_auction",
   "key_revoked",
   "account_suspended",
+  "no_room",
 );
 export type Reason = Value<typeof Reason>;
 

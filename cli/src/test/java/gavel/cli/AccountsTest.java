@@ -32,6 +32,32 @@ class AccountsTest extends Market {
     }
 
     @Test
+    void pastItsAllowanceATraderIsToldSoAndCanStillWithdraw() throws IOException {
+        open("allowed");
+        Path one = file("one", "account,bids\nallowed,1\n");
+        assertThat(ok("exchange allow %s", one)).contains("Set the allowances of 1 account");
+        assertThat(ok("exchange allow %s", one)).contains("Already set");
+        ok("bid place north 20");
+        Ran second = run("bid place south 20 --deposit 2000");
+        assertThat(second.exit()).isNotZero();
+        assertThat(second.out() + second.err()).contains("has used its allowance");
+        ok("bid withdraw --file %s", file("north", "lot\nnorth\n"));
+
+        assertThat(ok("exchange allow %s", file("huge", "account,bids\nallowed,900000000\n")))
+                .contains("of each is kept");
+        ok("bid place north 30");
+        assertThat(run("exchange allow %s", file("twice", "account,bids\nallowed,1\nallowed,2\n"))
+                        .err())
+                .contains("two allowances");
+        assertThat(run("exchange allow %s", file("nobody", "account,bids\nnobody,1\n"))
+                        .err())
+                .contains("nobody");
+        assertThat(ok("exchange allow %s", file("none", "account,bids\nallowed,\n")))
+                .contains("of 0 accounts");
+        ok("exchange cancel allowed --reason Done");
+    }
+
+    @Test
     void deletingAnOldKeyLeavesTheNewOnes() throws IOException {
         enrol("tidy");
         String second = json("account new-key").path("key").asText();
@@ -53,7 +79,7 @@ class AccountsTest extends Market {
                 .contains("more than the account has free");
         assertThat(ok("exchange accounts --csv")).contains("\nmoney,7003.00,");
         assertThat(ok("exchange ready"))
-                .contains("4 of 4 validators are ready", "A shard takes 3,600,000 entries", "holds_entries");
+                .contains("4 of 4 validators are ready", "A shard takes 9,000,000 entries", "holds_entries");
     }
 
     @Test

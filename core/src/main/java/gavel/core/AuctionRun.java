@@ -60,7 +60,7 @@ final class AuctionRun {
                 this::open,
                 account -> shared.committedCents().applyAsLong(auction, account),
                 shared.heap().of(listed.id()),
-                shared.heap().rooms(),
+                shared.heap().room(),
                 advancing::request,
                 this::onCertified);
         this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
@@ -196,7 +196,7 @@ final class AuctionRun {
         if (self.active() && !stopped) {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
-            lanes.backlog(opening.shardBacklogNs());
+
             lanes.round();
         }
         return !stopped;

@@ -1,14 +1,17 @@
 package gavel.core;
 
-import gavel.core.admission.Rooms;
+import gavel.core.admission.Room;
+import gavel.core.bidding.Lanes;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,12 +22,24 @@ final class HeapBudget {
 
     private final Self self;
     private final Collection<AuctionRun> runs;
-    private final Rooms rooms = new Rooms();
+    private final Room room = new Room();
 
     /** @param runs a live view */
     HeapBudget(Self self, Collection<AuctionRun> runs) {
         this.self = self;
         this.runs = runs;
+        apportion();
+    }
+
+    /** Gives the entries what their rows leave of the heap. Call it often. */
+    void apportion() {
+        int left = limit() - lotsWeight();
+        for (AuctionRun run : runs) {
+            left -= IntStream.rangeClosed(1, self.cluster().size())
+                    .map(run.lanes()::taken)
+                    .sum();
+        }
+        self.heapSpace().resize(ShardLimits.entriesOnHeap(self.host().heapBytes(), left), left < limit() / 4);
     }
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */
@@ -46,8 +61,10 @@ final class HeapBudget {
 
     /** A small heap holds no more than its limit and its slack, whatever its peers have certified. */
     long takenBytes() {
-        return ShardLimits.heapBytesOf(Math.min(
-                limit() - left(), limit() + ShardLimits.slackIn(self.host().heapBytes())));
+        return (long) self.heapSpace().entries() * (Entries.SIZE + Digest.SIZE)
+                + ShardLimits.heapBytesOf(Math.min(
+                        limit() - left(),
+                        limit() + ShardLimits.slackIn(self.host().heapBytes())));
     }
 
     private int leftByBatches() {
@@ -64,20 +81,28 @@ final class HeapBudget {
         return isSmall() && left() < 0;
     }
 
-    Rooms rooms() {
-        return rooms;
+    Room room() {
+        return room;
     }
 
     SharedHeap of(Digest auction) {
         return new SharedHeap() {
             @Override
             public int takenElsewhere(int owner) {
-                int taken = Math.ceilDiv(lotsWeight(), self.cluster().size());
+                return Math.ceilDiv(lotsWeight(), self.cluster().size()) + sumOverOthers(lanes -> lanes.taken(owner));
+            }
+
+            @Override
+            public int bidsElsewhere(int owner) {
+                return sumOverOthers(lanes -> lanes.bids(owner));
+            }
+
+            private int sumOverOthers(ToIntFunction<Lanes> each) {
+                int sum = 0;
                 for (AuctionRun run : runs) {
-                    taken +=
-                            run.auction().id().equals(auction) ? 0 : run.lanes().taken(owner);
+                    sum += run.auction().id().equals(auction) ? 0 : each.applyAsInt(run.lanes());
                 }
-                return taken;
+                return sum;
             }
 
             @Override

@@ -328,6 +328,7 @@ public final class Validator {
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
         retireRuns();
+        heap.apportion();
         self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), self::broadcast);
         refill.tick();
         cancelled.tick();

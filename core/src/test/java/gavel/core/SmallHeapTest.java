@@ -41,10 +41,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class SmallHeapTest {
     private static final TestCluster KEYS = TestCluster.of(4, 3, 1);
     private static final int SMALL = 4;
-    private static final long HEAP_BYTES = 450_000;
+    private static final long HEAP_BYTES = 540_000;
     private static final int LIMIT = ShardLimits.entriesIn(HEAP_BYTES);
     private static final int AT_A_PINCH = LIMIT + ShardLimits.slackIn(HEAP_BYTES);
-    private static final int BIDS_IN_A_BATCH = 10;
+    private static final int LOTS = LIMIT / ShardLimits.ENTRIES_PER_LOT;
+    private static final int BIDS_IN_A_BATCH = 30;
     private static final Outcome NO_ROOM = new Outcome.Refused(Refusal.NO_ROOM, "");
 
     private record Fetched(long atNs, LaneMessage.Fetch fetch) {}
@@ -131,9 +132,9 @@ class SmallHeapTest {
 
     @Test
     void lotsCountAgainstItsLimit() {
-        list(LIMIT / 2, Duration.ofHours(1));
+        list(LOTS / 2, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isFalse();
-        list(LIMIT, Duration.ofHours(1));
+        list(LOTS, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isTrue();
     }
 
@@ -215,35 +216,35 @@ class SmallHeapTest {
     void aListingLeavesRoomToWithdrawEveryBidUntilTheirAuctionEnds() {
         shrinkAllHeaps();
         bid(list(1, Duration.ofSeconds(15)), LIMIT / 3);
-        assertThat(offer(1, LIMIT / 3)).isEqualTo(NO_ROOM);
-        assertThat(offer(1, LIMIT / 20)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, LOTS / 3)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, LOTS / 20)).isInstanceOf(Outcome.Listed.class);
 
         agenda.runFor(Duration.ofSeconds(12));
-        assertThat(offer(1, 2 * LIMIT / 3)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, 2 * LOTS / 3)).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test
     void aPostponedAuctionIsListedAgainThoughBidsHaveSinceTakenTheRoom() {
-        Digest large = list(LIMIT / 4, Duration.ofHours(1));
+        Digest large = list(LOTS / 4, Duration.ofHours(1));
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();
         order(new Instruction.Cancel(large, "postponed"));
-        assertThat(offer(1, LIMIT / 4)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, LOTS / 4)).isEqualTo(NO_ROOM);
 
         // Auctions are named by their place in this list.
         auctions.clear();
-        assertThat(offer(1, LIMIT / 4)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, LOTS / 4)).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test
     void soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots() {
-        Digest first = list(LIMIT / 8, Duration.ofHours(1));
-        Digest second = list(LIMIT / 8, Duration.ofHours(1));
+        Digest first = list(LOTS / 8, Duration.ofHours(1));
+        Digest second = list(LOTS / 8, Duration.ofHours(1));
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();
         order(new Instruction.Cancel(first, "postponed"));
         order(new Instruction.Cancel(second, "postponed"));
-        int most = LIMIT / 8 + ShardLimits.freeLotsIn(HEAP_BYTES);
+        int most = LOTS / 8 + ShardLimits.freeLotsIn(HEAP_BYTES);
 
         auctions.clear();
         assertThat(offer(1, most + 1)).isEqualTo(NO_ROOM);
@@ -254,7 +255,7 @@ class SmallHeapTest {
 
     @Test
     void soIsOneThatWasCancelledBeforeARestart() {
-        Digest large = list(LIMIT / 4, Duration.ofHours(1));
+        Digest large = list(LOTS / 4, Duration.ofHours(1));
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         order(new Instruction.Cancel(large, "postponed"));
         stop();
@@ -262,17 +263,17 @@ class SmallHeapTest {
         shrinkAllHeaps();
 
         auctions.clear();
-        assertThat(offer(SMALL, LIMIT / 4)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(SMALL, LOTS / 4)).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test
     void butNotOneWhoseRoomANewListingHasTaken() {
-        order(new Instruction.Cancel(list(2 * LIMIT / 3, Duration.ofHours(1)), "called off"));
+        order(new Instruction.Cancel(list(2 * LOTS / 3, Duration.ofHours(1)), "called off"));
         shrinkAllHeaps();
-        assertThat(offer(1, 2 * LIMIT / 3)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(1, 2 * LOTS / 3)).isInstanceOf(Outcome.Listed.class);
 
         auctions.clear();
-        assertThat(offer(1, 2 * LIMIT / 3)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, 2 * LOTS / 3)).isEqualTo(NO_ROOM);
     }
 
     @Test
@@ -292,13 +293,13 @@ class SmallHeapTest {
     void noBidsKeepOutASmallListing() {
         bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
         shrinkAllHeaps();
-        assertThat(offer(1, LIMIT / 20)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, LOTS / 20)).isEqualTo(NO_ROOM);
         assertThat(offer(1, ShardLimits.freeLotsIn(HEAP_BYTES) - 1)).isInstanceOf(Outcome.Listed.class);
     }
 
     @Test
     void aListingNeedsRoomAtAQuorumWhicheverValidatorIsAsked() {
-        assertThat(offer(SMALL, 2 * LIMIT)).isInstanceOf(Outcome.Listed.class);
+        assertThat(offer(SMALL, 2 * LOTS)).isInstanceOf(Outcome.Listed.class);
         hosts.get(3).heapBytes = HEAP_BYTES;
         assertThat(offer(1, 1)).isEqualTo(new Outcome.Refused(Refusal.BUSY, ""));
         assertThat(offer(3, 1)).isEqualTo(NO_ROOM);
@@ -354,14 +355,14 @@ class SmallHeapTest {
     }
 
     private Outcome listAgainAfterBidsHaveTakenItsRoom() {
-        Digest large = list(LIMIT / 2, Duration.ofHours(1));
+        Digest large = list(LOTS / 2, Duration.ofHours(1));
         Digest today = list(1, Duration.ofHours(1));
         order(new Instruction.Cancel(large, "called off"));
         bid(today, 2 * LIMIT / 3);
         shrinkAllHeaps();
 
         auctions.clear();
-        return offer(1, LIMIT / 2);
+        return offer(1, LOTS / 2);
     }
 
     /** Until then nobody says that it helps to open, so a small heap fetches, and these few batches would come at once. */

@@ -127,6 +127,7 @@ public final class Parts implements AutoCloseable {
     public void enrol() throws IOException, InterruptedException {
         Patience.await("the validators", observer::allReady);
         observer.enrol(plan.cluster().exchange(), plan.workload().accounts(), traders);
+        observer.allow(plan.cluster().exchange(), plan.workload());
         progress.accept(
                 "Enrolled %,d accounts.".formatted(plan.workload().accounts().size()));
         observer.awaitWarm();

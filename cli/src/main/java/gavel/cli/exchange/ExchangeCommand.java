@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             ExchangeCommand.CreateKey.class,
             AccountOrders.Enrol.class,
+            AllowCommand.class,
             AccountOrders.Credit.class,
             AccountOrders.PayOut.class,
             BarOrders.Suspend.class,

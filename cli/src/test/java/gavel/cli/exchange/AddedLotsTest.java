@@ -7,7 +7,7 @@ import gavel.protocol.Listing;
 import org.junit.jupiter.api.Test;
 
 class AddedLotsTest {
-    private static final int SMALL_LIMIT = 6_400;
+    private static final int SMALL_LIMIT = 16_000;
 
     @Test
     void withFullHeapsAPostponementMayHaveAnyLots() {
@@ -24,8 +24,7 @@ class AddedLotsTest {
 
     @Test
     void anAuctionThatIsAloneMayTakeTheWholeLimit() {
-        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, SMALL_LIMIT)).isEmpty();
-        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, SMALL_LIMIT + 1))
-                .isPresent();
+        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 8_000)).isEmpty();
+        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 8_001)).isPresent();
     }
 }

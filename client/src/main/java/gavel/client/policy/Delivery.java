@@ -362,6 +362,8 @@ public final class Delivery {
         }
         if (found.failed || found.pending) {
             route.blame(found.failed ? Grade.FAILED : Grade.SLOW, nowNs);
+        } else if (found.full) {
+            route.blame(Grade.SLOW, nowNs);
         } else if (found.served) {
             servedNs = attempt.repliedNs;
             route.pardon();

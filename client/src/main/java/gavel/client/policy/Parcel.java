@@ -5,6 +5,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +14,15 @@ import java.util.concurrent.CompletableFuture;
 
 /** One entry on its way, with what validators have said against it. */
 public final class Parcel {
+    /** When a quorum has no room, the rest get so long to answer. Liars may be among that quorum. */
+    private static final long FOR_THE_REST_NS = Duration.ofSeconds(1).toNanos();
+
     private final Entries entries;
     private final int index;
     private final boolean change;
     private final CompletableFuture<Fate> fate = new CompletableFuture<>();
     private Map<Reason, ValidatorSet> refusers = Map.of();
+    private long refusedNs;
 
     public Parcel(Entries entries, int index) {
         this(entries, index, false);
@@ -57,17 +62,25 @@ public final class Parcel {
         return entries.leaf(index);
     }
 
-    void refusedBy(int validator, Reason reason) {
+    void refusedBy(int validator, Reason reason, long nowNs) {
         if (refusers.isEmpty()) {
             refusers = new EnumMap<>(Reason.class);
         }
-        refusers.put(reason, refusers.getOrDefault(reason, ValidatorSet.NONE).with(validator));
+        ValidatorSet earlier = refusers.getOrDefault(reason, ValidatorSet.NONE);
+        if (!earlier.has(validator)) {
+            refusers.put(reason, earlier.with(validator));
+            refusedNs = nowNs;
+        }
     }
 
-    /** A reason that more validators gave than may lie. Those that gave another are no witnesses to it. */
-    Optional<Reason> believedReason(Cluster cluster) {
+    /**
+     * A reason that more validators gave than may lie. Those that gave another are no witnesses to it. Each validator has
+     * only a part of an account's room, so it takes a quorum to say that there is none.
+     */
+    Optional<Reason> believedReason(Cluster cluster, long nowNs) {
+        int forRoom = nowNs - refusedNs >= FOR_THE_REST_NS ? cluster.quorum() : cluster.size();
         for (Map.Entry<Reason, ValidatorSet> witnesses : refusers.entrySet()) {
-            if (witnesses.getValue().size() >= cluster.overlap()) {
+            if (witnesses.getValue().size() >= (witnesses.getKey() == Reason.NO_ROOM ? forRoom : cluster.overlap())) {
                 return Optional.of(witnesses.getKey());
             }
         }

@@ -28,6 +28,9 @@ final class Parcels {
         /** It gave a reason against some entry, which takes other validators' word to confirm or refute. */
         boolean refused;
 
+        /** It has no room for some entry's account. */
+        boolean full;
+
         /** Negative unless it is busy. */
         int retryAfterMs = -1;
 
@@ -88,14 +91,15 @@ final class Parcels {
                 case Answers.Refused(Reason reason, int hintMs)
                 when reason == Reason.BUSY -> found.retryAfterMs = Math.max(0, hintMs);
                 case Answers.Refused(Reason reason, int _)
-                when reason.isAboutValidator() -> {
+                when reason.isAboutValidator() && reason != Reason.NO_ROOM -> {
                     found.pending |= reason == Reason.NO_QUORUM;
                     found.failed = true;
                 }
                 case Answers.Refused(Reason reason, int _) when reason == Reason.UNKNOWN_AUCTION && listingMayLag -> {}
                 case Answers.Refused(Reason reason, int _) -> {
-                    parcel.refusedBy(validator, reason);
+                    parcel.refusedBy(validator, reason, routes.transport().monotonicNs());
                     found.refused = true;
+                    found.full |= reason == Reason.NO_ROOM;
                     if (reason == Reason.BAD_SIGNATURE || reason == Reason.BAD_PROOF) {
                         found.suspects.add(parcel);
                     }
@@ -133,7 +137,8 @@ final class Parcels {
             if (parcel.fate().isDone()) {
                 continue;
             }
-            Optional<Reason> refusal = parcel.believedReason(routes.cluster());
+            Optional<Reason> refusal =
+                    parcel.believedReason(routes.cluster(), routes.transport().monotonicNs());
             if (refusal.filter(Reason::isFinal).isPresent()) {
                 parcel.fate().complete(new Fate.Refused(refusal.get()));
             } else if (refusal.isPresent()) {
@@ -166,7 +171,9 @@ final class Parcels {
 
     private void endDoubts(boolean copyMayBeOut) {
         for (Parcel parcel : doubted) {
-            Reason reason = parcel.believedReason(routes.cluster()).orElseThrow();
+            Reason reason = parcel.believedReason(
+                            routes.cluster(), routes.transport().monotonicNs())
+                    .orElseThrow();
             parcel.fate().complete(copyMayBeOut ? new Fate.Unknown() : new Fate.Unknown(reason));
         }
         doubted.clear();

@@ -59,7 +59,7 @@ public final class Admission {
     private final Receipts receipts;
     private final Lookups lookups;
     private final SlotIndex slots;
-    private final Book book;
+
     private final Allotment allotment;
     private final Inheritance inheritance;
     private final BooleanSupplier open;
@@ -76,7 +76,6 @@ public final class Admission {
             Receipts receipts,
             Lookups lookups,
             SlotIndex slots,
-            Book book,
             Allotment allotment,
             Inheritance inheritance,
             BooleanSupplier open,
@@ -89,7 +88,7 @@ public final class Admission {
         this.receipts = receipts;
         this.lookups = lookups;
         this.slots = slots;
-        this.book = book;
+
         this.allotment = allotment;
         this.inheritance = inheritance;
         this.open = open;
@@ -115,8 +114,8 @@ public final class Admission {
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
             Digest slot = entry.slot(replica.auction(), self.shard(), 0);
-            boolean changes = book.effect(slot, entry, 0).kind() == Book.Kind.CHANGE;
-            Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)), changes);
+
+            Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)));
             EntryQueue.Arrival arrival =
                     new EntryQueue.Arrival(entry, entry.leaf(0), slot, source, request.seat(i), nowNs, false);
             if (!awaitElsewhere(arrival)) {
@@ -124,6 +123,9 @@ public final class Admission {
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
                         .flatMap(Obstacle::of)
                         .or(() -> obstacle)
+                        .or(() -> allotment
+                                .earlyObjection(source.account(), entry, slot)
+                                .flatMap(Obstacle::of))
                         .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival));
             }
         }
@@ -152,7 +154,7 @@ public final class Admission {
         Map<Digest, Integer> places = new HashMap<>();
         List<EntryQueue.Arrival> waiting = new ArrayList<>();
         int capacity = proposer.capacity();
-        int free = proposer.roomLeft();
+
         while (members.size() < capacity) {
             Optional<EntryQueue.Arrival> next = queue.poll();
             if (next.isEmpty()) {
@@ -161,7 +163,7 @@ public final class Admission {
             EntryQueue.Arrival arrival = next.get();
             if (places.containsKey(arrival.leaf())) {
                 waiting.add(arrival);
-            } else if (!awaitElsewhere(arrival) && admit(arrival, members.size(), free)) {
+            } else if (!awaitElsewhere(arrival) && admit(arrival, members.size())) {
 
                 places.put(arrival.leaf(), members.size());
                 members.add(arrival);
@@ -235,7 +237,7 @@ public final class Admission {
         if (state == Pace.State.STALLED) {
             return Obstacle.busy(Busy.LANE_STALLED);
         }
-        return proposer.roomLeft() <= 0 ? Obstacle.busy(Busy.LANE_FULL) : Optional.empty();
+        return proposer.roomLeft() <= 0 ? Obstacle.of(Reason.NO_ROOM) : Optional.empty();
     }
 
     private Reason whyOver() {
@@ -263,14 +265,9 @@ public final class Admission {
         }
     }
 
-    private boolean admit(EntryQueue.Arrival arrival, int index, int free) {
-        Optional<Reason> refusal =
-                allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index, free - index);
-        if (refusal.isEmpty()) {
-            suspects.useful(arrival.source());
-        } else if (refusal.get() != Reason.INSUFFICIENT_FUNDS) {
-            suspects.wasted(arrival.source());
-        }
+    private boolean admit(EntryQueue.Arrival arrival, int index) {
+        Optional<Reason> refusal = allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index);
+        suspects.useful(arrival.source());
         refusal.ifPresent(arrival.seat()::refuse);
         return refusal.isEmpty();
     }

@@ -5,6 +5,7 @@ import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
@@ -24,13 +25,13 @@ import java.util.OptionalInt;
  */
 public final class Book implements DepositCounter {
     enum Kind {
-        /** An amount on a line that holds nothing, or one that is already overridden. */
+        /** Any entry that is no withdrawal. */
         BID,
 
-        /** It takes the place of a bid that holds a deposit. */
-        CHANGE,
+        /** It takes back a bid that stands. */
+        WITHDRAWAL,
 
-        /** A withdrawal that frees nothing here. It still stops a bid that is on its way. */
+        /** A withdrawal of a line that shows no bid here. It still stops one that is on its way. */
         GUARD
     }
 
@@ -38,14 +39,9 @@ public final class Book implements DepositCounter {
      * What an entry would do to its line.
      *
      * @param isCopy whether its slot is in the book already. Its kind is then the one that it had when it came
-     * @param depositCents its deposit, or 0 if it is overridden
-     * @param freedCents the deposit that it takes the place of
      * @param addedCents how much more its key would hold
      */
-    record Effect(Kind kind, boolean isCopy, long depositCents, long freedCents, long addedCents) {}
-
-    /** A key's bids that came with a deposit, and those deposits, whatever has become of them since. */
-    record Funded(int bids, long cents) {}
+    record Effect(Kind kind, boolean isCopy, long addedCents) {}
 
     /** A line's doubts that override its top: the greatest of them, and their largest deposit. */
     private record Doubt(Precedence greatest, long cents) {
@@ -55,18 +51,18 @@ public final class Book implements DepositCounter {
         }
     }
 
-    /** The top's revision, over its slot's number plus one. It is 0 while the line has only doubts. */
+    /** The top's revision, over the low bits of its slot's number plus one. That sum is 0 while the line has only doubts. */
     private static final int TOP = 0;
 
-    /** The top's deposit, or {@link #WITHDRAWN}. */
+    /** The top's deposit or {@link #WITHDRAWN}, over the high bits of that sum. */
     private static final int DEPOSIT = 1;
 
     private static final long WITHDRAWN = -1;
 
-    /** What a revision leaves of its column. It numbers over four times {@code ShardLimits.ENTRIES_PER_SHARD}. */
-    private static final int NUMBER_BITS = Long.numberOfLeadingZeros(Revision.MOST);
+    /** What a revision leaves of its column. */
+    private static final int LOW_BITS = Long.numberOfLeadingZeros(Revision.MOST);
 
-    private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+    private static final int HIGH_BITS = 6;
 
     private final SlotIndex slots;
     private final KeyTotals keys;
@@ -76,13 +72,13 @@ public final class Book implements DepositCounter {
     /** By slot number, as is the next. */
     private final BitSet seen = new BitSet();
 
-    private final BitSet cameAsChange = new BitSet();
+    private final BitSet tookBackABid = new BitSet();
 
     /** @param salt secret from bidders */
-    public Book(SlotIndex slots, long salt) {
+    public Book(SlotIndex slots, long salt, PagedRows.Overflow overflow) {
         this.slots = slots;
-        this.keys = new KeyTotals(salt);
-        this.lines = new SlotTable(DEPOSIT + 1, salt);
+        this.keys = new KeyTotals(salt, overflow);
+        this.lines = new SlotTable(DEPOSIT + 1, salt, overflow);
     }
 
     @Override
@@ -98,13 +94,13 @@ public final class Book implements DepositCounter {
                 : OptionalInt.of((int) keys.get(number, Sum.CHANGES));
     }
 
-    int entryCount(VerifyingKey key) {
-        return (int) keys.get(keys.find(key), Sum.ENTRIES);
+    int bidCount(VerifyingKey key) {
+        return (int) keys.get(keys.find(key), Sum.BIDS);
     }
 
-    Funded funded(VerifyingKey key) {
-        int number = keys.find(key);
-        return new Funded((int) keys.get(number, Sum.FUNDED_BIDS), keys.get(number, Sum.FUNDED_CENTS));
+    boolean has(Digest slot) {
+        int number = slots.find(slot);
+        return number != SlotTable.ABSENT && seen.get(number);
     }
 
     /** It changes nothing, so the entry need not have been checked. */
@@ -112,19 +108,17 @@ public final class Book implements DepositCounter {
         int line = lines.find(name(keys.find(entries.key(index)), slot, entries, index));
         Precedence precedence = entries.precedence(index, slot);
         boolean overridden = top(line).filter(top -> top.overrides(precedence)).isPresent();
-        long depositCents = overridden ? 0 : entries.depositCents(index);
         Kind otherwise = precedence.withdrawal() ? Kind.GUARD : Kind.BID;
-        int number = slots.find(slot);
-        if (number != SlotTable.ABSENT && seen.get(number)) {
-            return new Effect(cameAsChange.get(number) ? Kind.CHANGE : otherwise, true, depositCents, 0, 0);
+        if (has(slot)) {
+            return new Effect(tookBackABid.get(slots.find(slot)) ? Kind.WITHDRAWAL : otherwise, true, 0);
         }
-        long freedCents = overridden ? 0 : heldCents(line);
+        if (overridden) {
+            return new Effect(otherwise, false, 0);
+        }
         return new Effect(
-                freedCents > 0 ? Kind.CHANGE : otherwise,
+                precedence.withdrawal() && mayShowABid(line) ? Kind.WITHDRAWAL : otherwise,
                 false,
-                depositCents,
-                freedCents,
-                Math.max(0, depositCents - freedCents));
+                Math.max(0, entries.depositCents(index) - heldCents(line)));
     }
 
     @Override
@@ -149,20 +143,16 @@ public final class Book implements DepositCounter {
                 Math.min(entries.depositCents(index), MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + beforeCents);
         if (!seen.get(number)) {
             seen.set(number);
-            keys.add(key, Sum.ENTRIES, 1);
+            keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
             keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
-            if (rises && beforeCents > 0) {
-                cameAsChange.set(number);
-            } else if (rises && cents > 0) {
-                keys.add(key, Sum.FUNDED_BIDS, 1);
-                keys.add(key, Sum.FUNDED_CENTS, Math.min(cents, Long.MAX_VALUE - keys.get(key, Sum.FUNDED_CENTS)));
+            if (rises && precedence.withdrawal() && line < knownLines && mayShowABid(line)) {
+                tookBackABid.set(number);
             }
         }
         if (rises) {
             int doubtedLines = doubts.size();
             if (isCertain) {
-                lines.set(line, TOP, precedence.revision() << NUMBER_BITS | (number + 1));
-                lines.set(line, DEPOSIT, precedence.withdrawal() ? WITHDRAWN : cents);
+                setTop(line, number, precedence.revision(), precedence.withdrawal() ? WITHDRAWN : cents);
                 doubts.computeIfPresent(line, (_, doubt) -> doubt.greatest().overrides(precedence) ? doubt : null);
             } else {
                 doubts.merge(line, new Doubt(precedence, cents), Doubt::and);
@@ -172,13 +162,32 @@ public final class Book implements DepositCounter {
         }
     }
 
+    private void setTop(int line, int number, long revision, long deposit) {
+        lines.set(line, TOP, revision << LOW_BITS | low(number + 1L, LOW_BITS));
+        lines.set(line, DEPOSIT, deposit << HIGH_BITS | (number + 1L) >> LOW_BITS);
+    }
+
     private Optional<Precedence> top(int line) {
-        long top = line == SlotTable.ABSENT ? 0 : lines.get(line, TOP);
-        if (top == 0) {
+        if (line == SlotTable.ABSENT) {
             return Optional.empty();
         }
-        Digest slot = slots.slot(((int) top & NUMBER_MASK) - 1);
-        return Optional.of(new Precedence(top >>> NUMBER_BITS, lines.get(line, DEPOSIT) == WITHDRAWN, slot));
+        long top = lines.get(line, TOP);
+        int number = (low(lines.get(line, DEPOSIT), HIGH_BITS) << LOW_BITS | low(top, LOW_BITS)) - 1;
+        return number < 0
+                ? Optional.empty()
+                : Optional.of(new Precedence(top >>> LOW_BITS, deposit(line) == WITHDRAWN, slots.slot(number)));
+    }
+
+    private long deposit(int line) {
+        return lines.get(line, DEPOSIT) >> HIGH_BITS;
+    }
+
+    private static int low(long word, int bits) {
+        return (int) word & ((1 << bits) - 1);
+    }
+
+    private boolean mayShowABid(int line) {
+        return line != SlotTable.ABSENT && (deposit(line) != WITHDRAWN || doubts.containsKey(line));
     }
 
     private long heldCents(int line) {
@@ -186,7 +195,7 @@ public final class Book implements DepositCounter {
             return 0;
         }
         Doubt doubt = doubts.get(line);
-        return Math.max(lines.get(line, DEPOSIT), doubt == null ? 0 : doubt.cents());
+        return Math.max(deposit(line), doubt == null ? 0 : doubt.cents());
     }
 
     private static Digest name(int key, Digest slot, Entries entries, int index) {

@@ -40,7 +40,7 @@ public final class Bookkeeper {
             counter.count(checked.slot(i), batch.entries(), i);
             slots.place(checked.slot(i), batch.header(), i);
             if (fromEarlierBoot) {
-                allotment.chargeAgain(checked.slot(i), batch.entries(), i);
+                allotment.chargeAgain(batch.entries(), i);
             }
         });
     }

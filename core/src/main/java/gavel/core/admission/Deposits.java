@@ -62,7 +62,7 @@ public final class Deposits {
     public Optional<Reason> objection(Entries entry) {
         Bidders all = bidders.get();
         return Admission.objectionToKey(all, entry.key(0))
-                .or(() -> allotment.overreach(
+                .or(() -> allotment.objection(
                         all.number(entry.key(0)), entry, entry.slot(replica.auction(), self.shard(), 0)));
     }
 }

@@ -1,6 +1,7 @@
 package gavel.core.admission;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 
@@ -9,11 +10,9 @@ final class KeyTotals {
     /** Each is a part of one column. */
     enum Sum {
         HELD_CENTS(0, 0, Long.SIZE),
-        ENTRIES(1, 0, Integer.SIZE),
+        BIDS(1, 0, Integer.SIZE),
         CHANGES(1, Integer.SIZE, Integer.SIZE),
-        DOUBTS(2, 0, Integer.SIZE),
-        FUNDED_BIDS(2, Integer.SIZE, Integer.SIZE),
-        FUNDED_CENTS(3, 0, Long.SIZE);
+        DOUBTS(2, 0, Integer.SIZE);
 
         private final int column;
         private final int shift;
@@ -29,8 +28,8 @@ final class KeyTotals {
     private final SlotTable table;
 
     /** @param salt secret from bidders */
-    KeyTotals(long salt) {
-        this.table = new SlotTable(Sum.FUNDED_CENTS.column + 1, salt);
+    KeyTotals(long salt, PagedRows.Overflow overflow) {
+        this.table = new SlotTable(Sum.DOUBTS.column + 1, salt, overflow);
     }
 
     /** The key's number, which it gets now if it has none. */

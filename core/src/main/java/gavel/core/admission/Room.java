@@ -1,109 +1,157 @@
 package gavel.core.admission;
 
-import java.util.Arrays;
-import java.util.List;
+import gavel.core.lane.ShardLimits;
+import gavel.crypto.sign.VerifyingKey;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Shares out the room in one validator's lanes among the accounts. Only what this validator proposes counts here. So
- * an account pays for each of its own copies, and nothing for those that liars make. journal/room.md has the reasons.
+ * Shares out the room in one validator's lanes, for all the auctions in memory. There is one rule. An entry takes the room
+ * that is <i>kept</i> for its account. Past that it takes <i>common</i> room, while its account has only a small part
+ * of what is left there. So the greedy stop while others can still begin.
  *
- * <p>There is one for each auction, and each counts what has been taken in all. An entry takes the first of these that it may:
- *
- * <ol>
- *   <li>The account's own part of whatever is still free. That shrinks as the lanes fill, so the greedy stop while
- *       others can still begin.
- *   <li>The room for large traders, if its bids carry real deposits. The deposit that it takes rises as this room
- *       fills, so nobody can crowd a trader out without putting down as much for each bid. Money that lies idle buys none.
- *   <li>In the last seconds, with real deposits, whatever the rest of the day can no longer need.
- *   <li>The unreserved room, if it has any funds, first come first served.
- * </ol>
- *
- * All but the first end where only the room for small bidders is left.
+ * <p>Only what this validator proposes counts here. An account therefore pays for its own copies and never for a liar's,
+ * and nothing depends on how soon this validator learns of the others' entries. journal/room.md has the reasons.
  */
-final class Room {
-    /** A hundred accounts with only their own parts leave five sixths of the room. */
-    private static final int MOST_PARTS = 500;
+public final class Room {
+    /** A batch takes room itself, and so does the one that records it. Its first entry pays for both. */
+    static final int FOR_A_BATCH = 2 * ShardLimits.ENTRIES_PER_BATCH;
 
-    private static final double FOR_LARGE_TRADERS = 1.0 / 4;
-    private static final double UNRESERVED = 1.0 / 12;
-    private static final double FOR_SMALL_BIDDERS = 1.0 / 16;
+    /** With a sixth of the common room, a standard day's busiest trader needs only its usual validators, even with 7 down. */
+    private static final int PARTS_OF_COMMON = 6;
 
-    /** More than a standard day puts into a lane in its last ten seconds, with seven validators gone. */
-    private static final double FOR_THE_LAST_SECONDS = 1.0 / 5;
+    /** The last ninth of the lanes goes in parts so small that a hundred accounts leave 15 bids for each of 40,000. */
+    private static final int LAST_PART = 9;
 
-    /** However much an account has in other auctions, it keeps so small a part of its own part for each. */
-    private static final int PARTS_OF_OWN_PART = 64;
+    private static final int PARTS_OF_THE_LAST = 500;
 
-    private final int capacity;
-    private final List<Room> all;
-    private int[] ownTaken = new int[0];
-    private int[] largeTaken = new int[0];
-    private int largeUsed;
-    private int unreservedUsed;
-    private boolean closeIsNear;
-
-    Room(int capacity, Rooms rooms) {
-        this.capacity = capacity;
-        this.all = rooms.forEntries;
-        all.add(this);
-    }
-
-    /** Its auction leaves memory. */
-    void release() {
-        all.remove(this);
-    }
-
-    void closeIsNear(boolean isNear) {
-        closeIsNear = isNear;
-    }
+    /** Withdrawals of lines that show no bid, which an account can still send when it has no room. */
+    private static final int SPARE_GUARDS = 16;
 
     /**
-     * Takes room for one of the account's entries, if it may have more.
+     * What there is now.
      *
-     * @param tenant its number in {@link Rooms}
-     * @param stake its average deposit, as a multiple of the least that is real
-     * @param free what is left in this validator's lanes
-     * @param accounts how many the shard has
+     * @param limit this validator's part of the shard's limit
+     * @param free what is left in this validator's lanes, with all that is kept
+     * @param forBids how much of the whole is kept for allowances
+     * @param forWithdrawals the same for withdrawals
+     * @param spare the same for the batches and guards of accounts that may take no more common room
+     * @param accounts how many may bid
      */
-    boolean take(int tenant, boolean funded, double stake, int weight, int free, int accounts) {
-        if (tenant >= ownTaken.length) {
-            ownTaken = Arrays.copyOf(ownTaken, 2 * tenant + 1);
-            largeTaken = Arrays.copyOf(largeTaken, ownTaken.length);
+    record Supply(int limit, int free, int forBids, int forWithdrawals, int spare, int accounts) {}
+
+    /**
+     * One entry's need.
+     *
+     * @param kept how many entries of this kind the validator keeps room for, under this key
+     */
+    record Need(VerifyingKey key, Book.Kind kind, int kept, boolean beginsBatch) {}
+
+    private enum Place {
+        FOR_BIDS,
+        FOR_WITHDRAWALS,
+        SPARE,
+        COMMON
+    }
+
+    /** What each key has taken of each place. A thief's entries therefore do not count against the key that replaces its own. */
+    private static final class Taken {
+        private static final int PLACES = Place.values().length;
+
+        final Map<VerifyingKey, int[]> byKey = new HashMap<>();
+        final int[] total = new int[PLACES];
+
+        @SuppressWarnings("EnumOrdinal")
+        int by(VerifyingKey key, Place place) {
+            int[] own = byKey.get(key);
+            return own == null ? 0 : own[place.ordinal()];
         }
-        long own = 0;
-        int large = 0;
-        int largeLeft = (int) (FOR_LARGE_TRADERS * capacity);
-        int unreservedLeft = (int) (UNRESERVED * capacity);
-        for (Room room : all) {
-            own += tenant < room.ownTaken.length ? room.ownTaken[tenant] : 0;
-            large += tenant < room.largeTaken.length ? room.largeTaken[tenant] : 0;
-            largeLeft -= room.largeUsed;
-            unreservedLeft -= room.unreservedUsed;
+
+        @SuppressWarnings("EnumOrdinal")
+        int left(Place place, int size) {
+            return Math.max(0, size - total[place.ordinal()]);
         }
-        if (Math.min(own, (long) PARTS_OF_OWN_PART * ownTaken[tenant]) * Math.min(accounts, MOST_PARTS) < free) {
-            ownTaken[tenant] += weight;
-            return true;
+
+        @SuppressWarnings("EnumOrdinal")
+        void add(VerifyingKey key, Place place, int weight) {
+            byKey.computeIfAbsent(key, _ -> new int[PLACES])[place.ordinal()] += weight;
+            total[place.ordinal()] += weight;
         }
-        if (free <= FOR_SMALL_BIDDERS * capacity) {
-            return false;
+    }
+
+    private final Taken inAll = new Taken();
+
+    /** One auction's use of the room. */
+    final class Lease {
+        private final Taken here = new Taken();
+
+        boolean fits(Need need, Supply supply) {
+            return placeFor(need, supply) != Place.COMMON || hasCommonRoom(need.key(), supply);
         }
-        // Less than it leaves, so that after one account's copies a standard day still fits.
-        if (stake * largeLeft >= FOR_LARGE_TRADERS * capacity && 3 * large < 2 * largeLeft) {
-            largeTaken[tenant] += weight;
-            largeUsed += weight;
-            return true;
+
+        /** It takes the room whether or not the entry {@link #fits}, since an earlier boot's entries have it already. */
+        void take(Need need, Supply supply) {
+            Place place = placeFor(need, supply);
+            if (need.beginsBatch()) {
+                add(need.key(), placeForBatch(need.key(), place, supply), FOR_A_BATCH);
+            }
+            add(need.key(), place, 1);
         }
-        if (closeIsNear && stake >= 1 && free > FOR_THE_LAST_SECONDS * capacity) {
-            // The other two rooms go first, or they could be taken afterwards out of what this leaves.
-            int ofLarge = Math.clamp(largeLeft, 0, weight);
-            largeUsed += ofLarge;
-            unreservedUsed += weight - ofLarge;
-            return true;
+
+        /** The auction leaves memory. */
+        void release() {
+            for (VerifyingKey key : here.byKey.keySet()) {
+                for (Place place : Place.values()) {
+                    inAll.add(key, place, -here.by(key, place));
+                }
+            }
+            here.byKey.clear();
         }
-        if (!funded || unreservedLeft <= 0) {
-            return false;
+
+        private Place placeFor(Need need, Supply supply) {
+            VerifyingKey key = need.key();
+            return switch (need.kind()) {
+                case BID ->
+                    inAll.by(key, Place.FOR_BIDS) < need.kept() && freeForBids(supply) > 0
+                            ? Place.FOR_BIDS
+                            : Place.COMMON;
+                case WITHDRAWAL ->
+                    here.by(key, Place.FOR_WITHDRAWALS) < need.kept() ? Place.FOR_WITHDRAWALS : Place.COMMON;
+                case GUARD ->
+                    !hasCommonRoom(key, supply) && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply)
+                            ? Place.SPARE
+                            : Place.COMMON;
+            };
         }
-        unreservedUsed += weight;
-        return true;
+
+        /** What is kept is promised in entries, however they are batched, so it pays for a batch only if nothing else can. */
+        private Place placeForBatch(VerifyingKey key, Place ofEntry, Supply supply) {
+            if (ofEntry == Place.COMMON || hasCommonRoom(key, supply)) {
+                return Place.COMMON;
+            }
+            return hasSpareRoom(supply) ? Place.SPARE : ofEntry;
+        }
+
+        private void add(VerifyingKey key, Place place, int weight) {
+            here.add(key, place, weight);
+            inAll.add(key, place, weight);
+        }
+    }
+
+    private boolean hasCommonRoom(VerifyingKey key, Supply supply) {
+        int common = freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
+        long own = inAll.by(key, Place.COMMON);
+        return own * Math.min(PARTS_OF_COMMON, supply.accounts()) < common - supply.limit() / LAST_PART
+                || own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common;
+    }
+
+    private boolean hasSpareRoom(Supply supply) {
+        return inAll.left(Place.SPARE, supply.spare()) > 0;
+    }
+
+    private int freeForBids(Supply supply) {
+        return supply.free()
+                - inAll.left(Place.FOR_WITHDRAWALS, supply.forWithdrawals())
+                - inAll.left(Place.SPARE, supply.spare());
     }
 }

@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Senders whose entries were mostly checked in vain, being forged or past their account's room. All of them together
+ * Senders whose entries were mostly forged. All of them together
  * get a trickle of checks, which is enough for one that has mended its ways to show it.
  */
 final class Suspects {
@@ -21,16 +21,11 @@ final class Suspects {
     private static final int MOST_REMEMBERED = 1 << 17;
     private static final int ANY_ACCOUNT = -1;
 
-    /**
-     * A forger can name any account, but cannot share its connection.
-     *
-     * @param changes whether these change bids that hold deposits, and so must not wait behind bids that find no room
-     */
-    record Source(long connection, int account, boolean changes) implements Comparable<Source> {
+    /** A forger can name any account, but cannot share its connection. */
+    record Source(long connection, int account) implements Comparable<Source> {
         /** A sender chooses the account, and so the hash code. Among equal ones a map can still search by this. */
-        private static final Comparator<Source> ORDER = Comparator.comparingLong(Source::connection)
-                .thenComparingInt(Source::account)
-                .thenComparing(Source::changes);
+        private static final Comparator<Source> ORDER =
+                Comparator.comparingLong(Source::connection).thenComparingInt(Source::account);
 
         @Override
         public int compareTo(Source other) {
@@ -63,17 +58,11 @@ final class Suspects {
         return true;
     }
 
-    void wasted(Source source) {
+    void forged(Source source) {
         if (score(source) < SUSPECT_SCORE) {
             raise(connectionOf(source), CONNECTION_SCORE);
         }
         raise(source, SUSPECT_SCORE);
-    }
-
-    /** It counts against both of the sender's sources, or a forger could tell from its answers which lines hold bids. */
-    void forged(Source source) {
-        wasted(source);
-        raise(new Source(source.connection(), source.account(), !source.changes()), SUSPECT_SCORE);
     }
 
     void useful(Source source) {
@@ -99,6 +88,6 @@ final class Suspects {
     }
 
     private static Source connectionOf(Source source) {
-        return new Source(source.connection(), ANY_ACCOUNT, false);
+        return new Source(source.connection(), ANY_ACCOUNT);
     }
 }

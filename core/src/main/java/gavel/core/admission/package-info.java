@@ -5,9 +5,9 @@
  * <ol>
  *   <li>An entry that is already in some lane only waits for that batch's receipts.
  *   <li>Any other waits in the {@code EntryQueue} for the check of its signature and proof, and then for a tick. Senders
- *       take turns, and {@code Suspects} holds back those whose entries were checked in vain.
- *   <li>The {@code Allotment} judges its account: the funds by the {@code Book} of lines, the limit with {@code
- *       UncountedEntries}, and the memory by its {@code Room}, or else its {@code ChangeRoom}.
+ *       take turns, and {@code Suspects} holds back those whose entries were forged.
+ *   <li>The {@code Allotment} judges its account: the funds and the allowance by the {@code Book} of lines, and
+ *       the memory by the {@code Room}, of which {@code KeptRoom} says how much is kept for whom.
  * </ol>
  *
  * <p>The {@code Bookkeeper} enters every lane's checked batches in the book, and {@link gavel.core.admission.Deposits} shows

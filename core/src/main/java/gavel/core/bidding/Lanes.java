@@ -6,7 +6,7 @@ import gavel.core.admission.Book;
 import gavel.core.admission.Bookkeeper;
 import gavel.core.admission.DepositCounter;
 import gavel.core.admission.Deposits;
-import gavel.core.admission.Rooms;
+import gavel.core.admission.Room;
 import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -75,7 +75,7 @@ public final class Lanes {
     private final Repair repair;
     private final Inheritance inheritance;
     private final SlotIndex slots;
-    private final Book book;
+
     private final Allotment allotment;
 
     private final BookBarrier barrier;
@@ -101,7 +101,7 @@ public final class Lanes {
             BooleanSupplier open,
             IntToLongFunction committedCents,
             SharedHeap heap,
-            Rooms rooms,
+            Room room,
             Runnable onFirm,
             Runnable onCertified) {
         Listing listing = auction.get().listing();
@@ -118,10 +118,11 @@ public final class Lanes {
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
-        this.slots = new SlotIndex(salt);
-        this.book = new Book(slots, salt);
+        this.slots = new SlotIndex(salt, self.heapSpace());
+        Book book = new Book(slots, salt, self.heapSpace());
         DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
-        this.allotment = new Allotment(self, bidders, book, committedCents, rooms, listing.closeNs());
+        this.allotment =
+                new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));
 
         Bookkeeper bookkeeper = new Bookkeeper(self, slots, counter, allotment);
         this.vouchers = new Vouchers(self, replica);
@@ -168,6 +169,10 @@ public final class Lanes {
         return replica.taken(owner);
     }
 
+    public int bids(int owner) {
+        return replica.bids(owner);
+    }
+
     /** What all the certified batches take, be they held yet or not. */
     public int certifiedWeight() {
         return replica.certifiedWeight();
@@ -193,7 +198,6 @@ public final class Lanes {
                             receipts,
                             lookups,
                             slots,
-                            book,
                             allotment,
                             inheritance,
                             open,
@@ -247,16 +251,11 @@ public final class Lanes {
         }
     }
 
-    /** How far behind the shard is with its share work. */
-    public void backlog(long backlogNs) {
-        allotment.backlog(backlogNs);
-    }
-
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         if (owner != null && open.getAsBoolean()) {
             askForVotes(owner.proposer());
-            allotment.closesIn(auction.get().listing().closeNs() - self.host().wallNs());
+
             owner.admission().advance();
             owner.admission().expireWithoutTicks();
         }
@@ -270,7 +269,7 @@ public final class Lanes {
         repair.round();
         checker.tick();
         lateIndex.advance();
-        allotment.countedUpTo(checker.checkedUpToNs());
+
         if (replica.isCut()) {
             ticks.wake();
         }
@@ -319,6 +318,7 @@ public final class Lanes {
         repair.stop();
         allotment.stop();
         lookups.stop();
+        self.heapSpace().forget(replica.auction());
     }
 
     private void onAskVotes(int sender, List<Promise> batches) {

@@ -12,18 +12,13 @@ public enum Busy {
     CHECK_WAIT,
     /** It has waited too long for a batch. */
     BATCH_WAIT,
-    /** Its sender's entries were mostly checked in vain, and the checks for such senders are used up. */
+    /** Its sender's entries were mostly forged, and the checks for such senders are used up. */
     SUSPECT,
     /** The lane's oldest batch has waited too long for its receipts. */
     LANE_STALLED,
     /** The disk does not answer. */
     DISK_STALLED,
-    /** This validator's lanes have no room left for anyone. */
-    LANE_FULL,
-    /** Its account has used its part of that room. */
-    ACCOUNT_ROOM,
-    /** Its account is near its limit, and what other validators have taken is not counted yet. */
-    UNCOUNTED,
+
     /** It was to be refused for another reason, which a quorum did not confirm in time. */
     UNCONFIRMED_REFUSAL,
     /** It came after the close, and too many others wait for the cut or for a search of the rows. */

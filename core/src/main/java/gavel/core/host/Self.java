@@ -28,6 +28,7 @@ public final class Self {
     private final Congestion congestion;
     private final CloseTimes closeTimes;
     private final SignatureAllowance signatures = new SignatureAllowance();
+    private final HeapSpace heapSpace;
     private Boots boots;
     private boolean active;
 
@@ -43,11 +44,16 @@ public final class Self {
         this.strain = new Strain(cluster, liveness);
         this.congestion = new Congestion(this);
         this.closeTimes = new CloseTimes(host);
+        this.heapSpace = new HeapSpace(host);
         this.boots = Boots.none(cluster.size());
     }
 
     public SignatureAllowance signatures() {
         return signatures;
+    }
+
+    public HeapSpace heapSpace() {
+        return heapSpace;
     }
 
     public Cluster cluster() {

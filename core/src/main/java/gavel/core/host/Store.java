@@ -1,5 +1,6 @@
 package gavel.core.host;
 
+import java.nio.LongBuffer;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -20,6 +21,11 @@ public interface Store {
     /** Whether a write has waited for the disk for so long that no vote can be counted on. It may yet end. */
     default boolean isStalled() {
         return false;
+    }
+
+    /** Zeroed memory that the disk backs in place of the heap. It is freed once it is unreachable. For any thread. */
+    default LongBuffer scratch(int words) {
+        return LongBuffer.allocate(words);
     }
 
     Optional<byte[]> get(byte[] key);

@@ -30,7 +30,9 @@ public enum Threshold {
     /** Chunks whose witnesses' signatures are verified in one job. */
     BELIEVER_JOB(128),
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */
-    CERTIFICATES_IN_A_MESSAGE(256);
+    CERTIFICATES_IN_A_MESSAGE(256),
+    /** Entries past which the oldest are left on disk, however large the heap. */
+    ENTRIES_ON_HEAP(1 << 23);
 
     private final int standard;
 

@@ -59,14 +59,7 @@ public enum Timer {
     REFUSAL_PERIOD(ofMillis(200)),
     /** How long such a refusal may keep back the receipts in its request, before it becomes {@code busy}. */
     REFUSAL_BESIDE_RECEIPTS(ofMillis(100)),
-    /** Between counts of the accounts and their first bids, by which room is shared out. */
-    RECOUNT(ofSeconds(1)),
-    /** By then what another validator has admitted is in a firm batch here. */
-    UNTIL_FIRM(ofMillis(500)),
-    /** Funds alone get no room while share work is this far behind, since the results would wait for it. */
-    MOST_BACKLOG(ofSeconds(5)),
-    /** So near the close, an account with a usual stake may take room beyond its part. */
-    LAST_ROOM(ofSeconds(10)),
+
     /** Heartbeats take about so long, so peers' clocks seem that far behind. */
     CLOCK_SEEMS_BEHIND(ofMillis(50)),
 

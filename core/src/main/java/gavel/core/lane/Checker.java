@@ -42,7 +42,7 @@ public final class Checker implements FirmLanes {
 
         void add(StampedBatch batch, boolean isVouched) {
             (isVouched ? vouched : unchecked).add(batch);
-            weight += batch.entries().count() * (isVouched ? 1 : VOUCHED_PER_CHECKED);
+            weight += batch.header().count() * (isVouched ? 1 : VOUCHED_PER_CHECKED);
         }
 
         boolean isEmpty() {
@@ -99,15 +99,6 @@ public final class Checker implements FirmLanes {
             vouchers.ask();
         }
         advance();
-    }
-
-    /** Every firm batch with an earlier stamp has been checked. */
-    public long checkedUpToNs() {
-        return replica.lanes().stream()
-                .flatMap(lane -> lane.firm(firm(lane.id()).size() + 1).stream())
-                .mapToLong(StampedBatch::stampNs)
-                .min()
-                .orElse(Long.MAX_VALUE);
     }
 
     /** Starts jobs for whatever is firm and unchecked. */
@@ -186,7 +177,7 @@ public final class Checker implements FirmLanes {
                 return;
             }
             CheckedBatch batch = batches.next();
-            filed += batch.batch().entries().count();
+            filed += batch.batch().header().count();
             Progress known = of(batch.batch().header().lane());
             known.outOfOrder.put(batch.batch().header().number(), batch);
             for (CheckedBatch next; (next = known.outOfOrder.remove(known.checked.size() + 1)) != null; ) {

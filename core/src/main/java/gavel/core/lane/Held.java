@@ -1,19 +1,29 @@
 package gavel.core.lane;
 
 import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StoredBatch;
 
-/** A batch in memory. Its signature stays on disk. */
-public record Held(BatchId id, BatchHeader header, Entries entries) {
+/** A batch that this process holds. Its signature stays on disk, and its entries may. */
+public record Held(BatchId id, BatchHeader header, BatchBody body, int withdrawals) {
     public Held(StoredBatch batch, BatchId id) {
-        this(id, batch.header(), batch.entries());
+        this(id, batch.header(), new BatchBody(batch.header(), batch.entries()), withdrawalsIn(batch.entries()));
     }
 
-    Held withoutEntries() {
-        return new Held(id, header, Entries.NONE);
+    private static int withdrawalsIn(Entries entries) {
+        int count = 0;
+        for (int i = 0; i < entries.count(); i++) {
+            count += entries.isWithdrawal(i) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** It may read the disk, so ask the header for their count. */
+    public Entries entries() {
+        return body.entries();
     }
 
     public LaneId lane() {
@@ -24,13 +34,17 @@ public record Held(BatchId id, BatchHeader header, Entries entries) {
         return id.number();
     }
 
-    /** What it takes of its owner's room. A batch costs about as much memory as an entry. */
+    /** What it takes of its owner's room.  */
     public int weight() {
-        return header.count() + 1 + recordsWeight();
+        return header.count() + ShardLimits.ENTRIES_PER_BATCH + recordsWeight();
+    }
+
+    int bids() {
+        return header.count() - withdrawals;
     }
 
     /** An honest header seldom has more than one record, but a liar's can double its memory with them. */
     int recordsWeight() {
-        return header.records().size() > BatchHeader.MAX_RECORDS / 4 ? 1 : 0;
+        return header.records().size() > BatchHeader.MAX_RECORDS / 4 ? ShardLimits.ENTRIES_PER_BATCH : 0;
     }
 }

@@ -56,6 +56,8 @@ public final class Lane {
     private int recordsWeight;
     private int looseWeight;
     private int discardedWeight;
+    private int bids;
+    private int withdrawals;
     private @Nullable Cut cut;
     private int cutHeight;
     private int firmBeforeCut;
@@ -214,6 +216,8 @@ public final class Lane {
     void hold(Held batch) {
         loose.computeIfAbsent(batch.number(), _ -> new ArrayList<>(1)).add(batch);
         looseWeight += batch.weight();
+        bids += batch.bids();
+        withdrawals += batch.withdrawals();
         Digest certified = digest(batch.number());
         if (certified != null) {
             link(batch.number(), certified);
@@ -277,7 +281,7 @@ public final class Lane {
         }
         Held batch = chain.get(number - 1);
         long stampNs = recorded.of(number).orElseThrow().stampNs();
-        return Optional.of(new StampedBatch(batch.header(), stampNs, batch.entries()));
+        return Optional.of(new StampedBatch(batch.header(), stampNs, batch.body()));
     }
 
     /** The stamp of a batch in the cut, once the lane is held up to the cut. */
@@ -294,19 +298,33 @@ public final class Lane {
 
     /** What the lane takes of its owner's room. Discarded rivals stay on disk, so they count too. */
     int weight() {
-        return certifiedEntries + height() + recordsWeight + looseWeight + discardedWeight;
+        return certifiedEntries
+                + ShardLimits.ENTRIES_PER_BATCH * height()
+                + recordsWeight
+                + looseWeight
+                + discardedWeight;
     }
 
     /** What it takes up to the highest certified batch that is held, once all below are held too. */
     int certifiedWeight() {
         return certifiedEntries
                 + recordsWeight
-                + (certifiedAboveChain.isEmpty() ? chain.size() : certifiedAboveChain.lastKey());
+                + ShardLimits.ENTRIES_PER_BATCH
+                        * (certifiedAboveChain.isEmpty() ? chain.size() : certifiedAboveChain.lastKey());
     }
 
     /** Up to the highest certified batch that is held. */
     int certifiedEntries() {
         return certifiedEntries;
+    }
+
+    /** In all the batches that it has held, as is the next. */
+    int bids() {
+        return bids;
+    }
+
+    int withdrawals() {
+        return withdrawals;
     }
 
     public int looseWeight() {

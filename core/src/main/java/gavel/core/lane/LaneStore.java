@@ -3,6 +3,7 @@ package gavel.core.lane;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.core.legacy.LaneStoreV1;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.BatchId;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One auction's lanes on disk. A stored batch is also the record of a vote for it. Reads are safe from any thread. */
 public record LaneStore(Store store, Digest auction) {
@@ -62,6 +64,13 @@ public record LaneStore(Store store, Digest auction) {
     public Optional<StoredBatch> batch(BatchId id) {
         Object[] key = {auction, id.lane(), id.number(), id.digest()};
         return BATCHES.get(store, key).map(StoredBatch.class::cast).or(() -> LaneStoreV1.BATCHES.get(store, key));
+    }
+
+    /** Reads the entries of a batch that has been synced. */
+    Supplier<Entries> entriesOf(BatchId id) {
+        return () -> batch(id)
+                .orElseThrow(() -> new IllegalStateException("the store has lost batch " + id))
+                .entries();
     }
 
     /** A batch that is kept beside the lanes, for peers alone. */

@@ -28,7 +28,8 @@ public final class LeafIndex {
     private static final class Run {
         final int first;
         final long arrivedNs;
-        Held batch;
+        final Held batch;
+        boolean isRemoved;
 
         Run(int first, long arrivedNs, Held batch) {
             this.first = first;
@@ -68,7 +69,7 @@ public final class LeafIndex {
 
     /** Adds a batch whose entries are not found until {@link #catchUp} has come to it. That takes no time. */
     void addForLater(Held batch, long nowNs) {
-        if (batch.entries().count() > 0) {
+        if (batch.header().count() > 0) {
             unindexed.add(append(batch, nowNs));
         }
     }
@@ -83,24 +84,24 @@ public final class LeafIndex {
         for (int done = 0; done < entries && !unindexed.isEmpty(); ) {
             Run run = unindexed.removeLast();
             index(run, run.batch.entries()::leaf, stays);
-            done += run.batch.entries().count();
+            done += run.batch.header().count();
         }
     }
 
     private Run append(Held batch, long nowNs) {
         Run run = new Run(nextSerial, nowNs, batch);
         runs.add(run);
-        nextSerial += batch.entries().count();
+        nextSerial += batch.header().count();
         return run;
     }
 
     private void index(Run run, IntFunction<Digest> leaves, Predicate<Held> stays) {
-        Held batch = run.batch;
-        for (int i = 0; i < batch.entries().count(); i++) {
+        Entries entries = run.isRemoved ? Entries.NONE : run.batch.entries();
+        for (int i = 0; i < entries.count(); i++) {
             long hash = hash(leaves.apply(i));
             int which = partOf(hash);
             long[] part = parts[which];
-            int at = probe(part, (int) hash, batch.entries(), i);
+            int at = probe(part, (int) hash, entries, i);
             Location earlier = part[at] == 0 ? null : locate((int) part[at]);
             if (earlier == null || !stays.test(earlier.batch())) {
                 partSizes[which] += part[at] == 0 ? 1 : 0;
@@ -121,7 +122,7 @@ public final class LeafIndex {
         runs.reversed().stream()
                 .filter(run -> run.batch.id().equals(batch.id()))
                 .findFirst()
-                .ifPresent(run -> run.batch = batch.withoutEntries());
+                .ifPresent(run -> run.isRemoved = true);
     }
 
     /** The batches that came with entries, in that order, less the first {@code skipped}. */
@@ -163,7 +164,7 @@ public final class LeafIndex {
             }
         }
         Run run = runs.get(low);
-        return run.batch.entries().count() == 0 ? null : new Location(run.batch, serial - run.first, run.arrivedNs);
+        return run.isRemoved ? null : new Location(run.batch, serial - run.first, run.arrivedNs);
     }
 
     private long hash(Digest leaf) {

@@ -34,11 +34,8 @@ public final class Proposer {
     /** A batch with entries that has no record yet. */
     private record Unrecorded(int number, long proposedWallNs, long proposedNs) {}
 
-    /**
-     * Room that new bids leave. Changes may take half. The rest is for the headers that record entries, and for what
-     * peers hold of earlier lanes.
-     */
-    public static final int SPARE_ROOM = 4096;
+    /** Room that entries leave, for the headers that record them and for what peers hold of earlier lanes. */
+    private static final int SPARE_ROOM = 2048;
 
     private final Self self;
     private final Replica replica;
@@ -68,13 +65,13 @@ public final class Proposer {
     /** How many more entries this validator's lanes can ever take. */
     public int roomLeft() {
         return replica.mayOpen(id) && replica.claimsOn(id.owner()) < ShardLimits.OWN_CLAIMS
-                ? replica.roomLeft(id.owner()) - keptForChanges(self)
+                ? roomLeft(self, replica)
                 : 0;
     }
 
-    /** The last of the {@link #roomLeft}, which no new bid may take. */
-    public static int keptForChanges(Self self) {
-        return Math.min(SPARE_ROOM, ShardLimits.entriesPerOwner(self) / 16) / 2;
+    /** The same by the memory alone, with what is kept for withdrawals. */
+    public static int roomLeft(Self self, Replica replica) {
+        return replica.roomLeft(self.validator()) - Math.min(SPARE_ROOM, ShardLimits.entriesPerOwner(self) / 32);
     }
 
     /** How many entries the next batch may have. */

@@ -115,9 +115,17 @@ public final class Replica {
                 || (self.cluster().has(id.owner()) && lanesOf(id.owner()).size() < ShardLimits.LANES_PER_OWNER);
     }
 
-    /** How much of its room an owner has left, in entries. */
+    /** How much of its room an owner has left, in entries, with what only withdrawals may take. */
     int roomLeft(int owner) {
-        return ShardLimits.entriesPerOwner(self) - heap.takenElsewhere(owner) - taken(owner);
+        return ShardLimits.entriesPerOwner(self)
+                + ShardLimits.withdrawalsPerOwner(self)
+                - heap.takenElsewhere(owner)
+                - taken(owner);
+    }
+
+    /** The entries in the owner's lanes that are no withdrawals. */
+    public int bids(int owner) {
+        return sumOver(owner, Lane::bids);
     }
 
     /** How much of it the owner's lanes in this auction take. */
@@ -125,9 +133,13 @@ public final class Replica {
         return sumOver(owner, Lane::weight);
     }
 
-    /** What the certified batches take in all, be they held yet or not. */
+    /** What the certified batches take of the shard's limit, be they held yet or not. */
     public int certifiedWeight() {
-        return lanes.stream().mapToInt(Lane::certifiedWeight).sum();
+        int most = ShardLimits.withdrawalsPerOwner(self);
+        return byOwner.keySet().stream()
+                .mapToInt(owner -> Math.max(
+                        0, sumOver(owner, Lane::certifiedWeight) - Math.min(most, sumOver(owner, Lane::withdrawals))))
+                .sum();
     }
 
     /** Whether a certified batch can be held, whatever room its owner has left. */
@@ -138,13 +150,17 @@ public final class Replica {
     /** Whether the owner stays within its limits if this process takes one more of its batches. */
     boolean hasRoom(Held batch) {
         int owner = batch.lane().owner();
-        return mayOpen(batch.lane()) && hasRoom(owner, batch.weight());
+        return mayOpen(batch.lane()) && hasRoom(owner, batch.weight(), batch.bids());
     }
 
     /** The lane's batches that are not held, less those that could be refused on arrival and so be fetched for ever. */
     public List<BatchId> wanted(Lane lane) {
         List<BatchId> wanted = hasMemory() ? lane.wanted() : List.of();
-        return wanted.isEmpty() || hasRoom(lane.id().owner(), BatchHeader.MAX_ENTRIES + 1)
+        return wanted.isEmpty()
+                        || hasRoom(
+                                lane.id().owner(),
+                                BatchHeader.MAX_ENTRIES + 2 * ShardLimits.ENTRIES_PER_BATCH,
+                                BatchHeader.MAX_ENTRIES)
                 ? wanted
                 : wanted.stream().filter(lane::isCertified).toList();
     }
@@ -211,6 +227,7 @@ public final class Replica {
     /** Stores a batch that has been verified, and counts it as one that may have had this process's vote. */
     void keep(StoredBatch stored, Held batch, MerkleTree tree) {
         disk.put(stored, batch.id());
+        self.heapSpace().keep(batch.body(), disk.entriesOf(batch.id()), false);
         leaves.add(batch, tree, self.host().monotonicNs(), this::isDependable);
         hold(stored, batch);
     }
@@ -268,8 +285,10 @@ public final class Replica {
         return sum;
     }
 
-    private boolean hasRoom(int owner, int weight) {
-        return weight <= roomLeft(owner) && sumOver(owner, Lane::looseWeight) <= ShardLimits.UNCERTIFIED_PER_OWNER;
+    private boolean hasRoom(int owner, int weight, int bids) {
+        return weight <= roomLeft(owner)
+                && bids + bids(owner) + heap.bidsElsewhere(owner) <= ShardLimits.entriesPerOwner(self)
+                && sumOver(owner, Lane::looseWeight) <= ShardLimits.UNCERTIFIED_PER_OWNER;
     }
 
     /**
@@ -329,6 +348,7 @@ public final class Replica {
         int aboveTip = batch.number() - lane(batch.lane()).height();
         leftToLoad -= batch.weight();
         if (leftToLoad >= 0 || (aboveTip >= 0 && aboveTip <= Lane.WINDOW)) {
+            self.heapSpace().keep(batch.body(), disk.entriesOf(batch.id()), true);
             long nowNs = self.host().monotonicNs();
             // Hashing would be most of a start. Clients may still wait for the last batches, and seldom send older
             // entries.

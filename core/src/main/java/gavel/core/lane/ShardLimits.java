@@ -6,19 +6,19 @@ import gavel.protocol.close.Cut;
 /** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
 public final class ShardLimits {
     /**
-     * Entries in all of a shard's unsettled auctions, copies included, with each batch counted as one more. Each validator's lanes
-     * have an equal part, so liars can fill only their own. A machine of the manual's size holds and opens this many.
+     * Entries in all of a shard's unsettled auctions, with their copies and batches. Each validator's lanes have an equal part, so
+     * liars can fill only their own. Withdrawals have room beside it. A machine of the manual's size holds and opens this many.
      */
-    public static final int ENTRIES_PER_SHARD = 3_600_000;
+    public static final int ENTRIES_PER_SHARD = 9_000_000;
 
     /** A lot's name, reserve and result take about as much memory as so many entries. */
-    public static final int ENTRIES_PER_LOT = 1;
+    public static final int ENTRIES_PER_LOT = 2;
+
+    /** So does a batch's header. */
+    public static final int ENTRIES_PER_BATCH = 3;
 
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
     public static final int LANES_PER_OWNER = 32;
-
-    /** Entries of one account in one auction. Past that it may only change the bids that hold money. */
-    public static final int ENTRIES_PER_ACCOUNT = 200_000;
 
     /** Entries in one owner's batches that have no certificate here. A liar may be hiding the certificates. */
     public static final int UNCERTIFIED_PER_OWNER = 32_768;
@@ -40,10 +40,13 @@ public final class ShardLimits {
     /** What any message counts as. */
     static final int MESSAGE_COST = 200;
 
-    /** An entry takes about 630 bytes, a batch or a lot less, and the tally and the collector the rest. */
-    private static final int HEAP_BYTES_PER_ENTRY = 750;
+    /** An entry's rows and cells in the tables, or else its cells and those of its withdrawals. See {@code HeapSpace}. */
+    private static final int HEAP_BYTES_PER_ENTRY = 300;
 
-    private static final int LIVE_BYTES_PER_ENTRY = 700;
+    /** The entry itself with its slot, and about as much again for the collector to work in. */
+    private static final int HEAP_BYTES_PER_BODY = 800;
+
+    private static final int LIVE_BYTES_PER_ENTRY = 280;
 
     /** For the accounts and for work in progress, of which a small heap has less. */
     private static final long WORKING_HEAP_BYTES = 200 << 20;
@@ -67,6 +70,12 @@ public final class ShardLimits {
         return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
     }
 
+    /** How many entries the heap keeps whole, when so much is left of its limit. */
+    public static int entriesOnHeap(long heapBytes, int left) {
+        return (int)
+                ((workingBytes(heapBytes) / 2 + (long) HEAP_BYTES_PER_ENTRY * Math.max(0, left)) / HEAP_BYTES_PER_BODY);
+    }
+
     /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */
     public static int freeLotsIn(long heapBytes) {
         return freeLotsBeside(entriesIn(heapBytes));
@@ -82,7 +91,7 @@ public final class ShardLimits {
 
     /** The free lots of a heap with this limit. A postponement may add as many. */
     public static int freeLotsBeside(int entries) {
-        return entries / 64;
+        return Math.ceilDiv(entries, 160);
     }
 
     /** What so many entries take before their tally. */
@@ -102,6 +111,19 @@ public final class ShardLimits {
 
     private static long workingBytes(long heapBytes) {
         return Math.min(WORKING_HEAP_BYTES, heapBytes / 2);
+    }
+
+    /**
+     * What each validator's lanes may take beside their part of the limit, so that any quorum can withdraw so many bids.
+     * A sixteenth more is for the withdrawals' batches.
+     */
+    public static int withdrawalsPerOwner(int bids, int quorum) {
+        return Math.ceilDiv(bids + bids / 16, quorum);
+    }
+
+    public static int withdrawalsPerOwner(Self self) {
+        return withdrawalsPerOwner(
+                entriesIn(self.host().heapBytes()), self.cluster().quorum());
     }
 
     public static int entriesPerOwner(Self self) {

@@ -5,6 +5,11 @@ public interface SharedHeap {
     /** The room that a validator's lanes take in the other auctions, with its part of what all the lots take. */
     int takenElsewhere(int owner);
 
+    /** How many of their entries there are no withdrawals. */
+    default int bidsElsewhere(int owner) {
+        return 0;
+    }
+
     /** Whether even certified batches must be done without, since there is no memory for them. */
     boolean isExhausted();
 

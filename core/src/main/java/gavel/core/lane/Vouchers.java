@@ -106,8 +106,8 @@ public final class Vouchers {
         int[] heights = of(header.lane()).heights;
         if (heights[self.validator()] == header.number() - 1 && checked.allWellSigned()) {
             heights[self.validator()]++;
-            untoldEntries += checked.batch().entries().count();
-            unstoredEntries += checked.batch().entries().count();
+            untoldEntries += checked.batch().header().count();
+            unstoredEntries += checked.batch().header().count();
         }
         if (unstoredEntries >= self.host().threshold(Threshold.WORTH_VOUCHING)) {
             unstoredEntries = 0;

@@ -1,5 +1,6 @@
 package gavel.core.receipt;
 
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.LaneId;
@@ -19,8 +20,8 @@ public final class SlotIndex {
     private final List<BatchHeader> batches = new ArrayList<>();
 
     /** @param salt secret from bidders */
-    public SlotIndex(long salt) {
-        this.slots = new SlotTable(LOCATION + 1, salt);
+    public SlotIndex(long salt, PagedRows.Overflow overflow) {
+        this.slots = new SlotTable(LOCATION + 1, salt, overflow);
     }
 
     /** The slot's number, which it gets now if it has none. */

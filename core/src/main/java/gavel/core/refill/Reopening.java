@@ -1,6 +1,6 @@
 package gavel.core.refill;
 
-import gavel.core.admission.Rooms;
+import gavel.core.admission.Room;
 import gavel.core.bidding.Lanes;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
@@ -33,7 +33,7 @@ final class Reopening {
             this.firstOwner = firstOwner;
             this.lastOwner = lastOwner;
             this.lanes = new Lanes(
-                    self, () -> auction, () -> false, _ -> 0, this, new Rooms(), Reopening.this::onProgress, () -> {});
+                    self, () -> auction, () -> false, _ -> 0, this, new Room(), Reopening.this::onProgress, () -> {});
             this.opening = new Opening(
                     self,
                     share,

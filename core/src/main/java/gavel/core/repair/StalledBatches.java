@@ -77,8 +77,8 @@ public final class StalledBatches {
     private void check(Lane lane, int above, int height) {
         List<StampedBatch> stalled = IntStream.rangeClosed(above + 1, height)
                 .mapToObj(number -> lane.certified(number).orElseThrow())
-                .filter(batch -> batch.entries().count() > 0)
-                .map(batch -> new StampedBatch(batch.header(), Long.MAX_VALUE, batch.entries()))
+                .filter(batch -> batch.header().count() > 0)
+                .map(batch -> new StampedBatch(batch.header(), Long.MAX_VALUE, batch.body()))
                 .toList();
         if (!stalled.isEmpty()) {
             self.host().work(Host.Priority.BACKGROUND, () -> CheckedBatch.check(stalled), batches -> {

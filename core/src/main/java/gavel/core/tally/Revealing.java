@@ -71,7 +71,7 @@ final class Revealing {
 
     private Register emptyRegister() {
         return new Register(
-                auction.listing().lots().size(), self.host().random().nextLong());
+                auction.listing().lots().size(), self.host().random().nextLong(), self.heapSpace());
     }
 
     void advance() {

@@ -200,18 +200,18 @@ class AdmissionTest {
     void aForgingAccountOrConnectionIsSuspectButNobodyElseIs() {
         Suspects suspects = new Suspects(bench.host);
         for (int i = 0; i < 100; i++) {
-            suspects.wasted(new Suspects.Source(2, 0, false));
-            suspects.wasted(new Suspects.Source(4, i, false));
+            suspects.forged(new Suspects.Source(2, 0));
+            suspects.forged(new Suspects.Source(4, i));
         }
-        assertThat(suspects.includes(new Suspects.Source(2, 0, false))).isTrue();
-        assertThat(suspects.includes(new Suspects.Source(2, 1, false))).isFalse();
-        assertThat(suspects.includes(new Suspects.Source(4, 999, false))).isTrue();
-        assertThat(suspects.includes(new Suspects.Source(3, 0, false))).isFalse();
+        assertThat(suspects.includes(new Suspects.Source(2, 0))).isTrue();
+        assertThat(suspects.includes(new Suspects.Source(2, 1))).isFalse();
+        assertThat(suspects.includes(new Suspects.Source(4, 999))).isTrue();
+        assertThat(suspects.includes(new Suspects.Source(3, 0))).isFalse();
     }
 
     @Test
     void whenTheLanesAreNearlyFullAGreedyAccountIsStoppedAndAnotherStillGetsIn() {
-        Bench nearlyFull = withRoomFor(6_000);
+        Bench nearlyFull = withRoomFor(ShardLimits.ENTRIES_PER_SHARD / 4 / 32 + 4_000);
         Reply greedy = nearlyFull.submit(bids(PENNILESS, 512));
         List<Reply> more = Stream.generate(() -> nearlyFull.submit(bids(PENNILESS, 512)))
                 .limit(3)
@@ -219,8 +219,7 @@ class AdmissionTest {
         Reply other = nearlyFull.send(2, bid(1));
         nearlyFull.runWithPeers(400);
         assertThat(greedy.words()).containsOnly("receipt");
-        assertThat(more.getLast().words()).containsOnly("busy");
-        assertThat(nearlyFull.host.busy).containsKey(Busy.ACCOUNT_ROOM);
+        assertThat(more.getLast().words()).containsOnly("no_room");
         assertThat(other.words()).containsExactly("receipt");
     }
 
@@ -228,8 +227,7 @@ class AdmissionTest {
     void aValidatorWhoseLanesAreFullSendsClientsElsewhere() {
         Bench full = withRoomFor(100);
 
-        assertThat(full.submit(bid(1)).words()).containsExactly("busy");
-        assertThat(full.host.busy).isEqualTo(Map.of(Busy.LANE_FULL, 1));
+        assertThat(full.submit(bid(1)).words()).containsExactly("no_room");
     }
 
     /** A validator in its second boot, whose first lane took all but this much. */

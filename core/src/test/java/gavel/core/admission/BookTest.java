@@ -15,6 +15,7 @@ import gavel.protocol.bid.AccountLines;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -30,13 +31,17 @@ class BookTest {
     private static final VerifyingKey KEY = ACCOUNT.key().verifyingKey();
 
     private final Random random = new Random(1);
-    private final Book book = new Book(new SlotIndex(1), 1);
+    private final Book book = emptyBook(1);
+
+    static Book emptyBook(long salt) {
+        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), salt, PagedRows.Overflow.NONE);
+    }
 
     @Test
     void inAnyOrderAndWithCopiesAKeyHoldsWhatTheRulesLeaveStanding() {
         List<Entries> entries = rivals();
         for (int round = 0; round < 200; round++) {
-            Book fresh = new Book(new SlotIndex(round), round);
+            Book fresh = emptyBook(round);
             Set<Entries> counted = new HashSet<>();
             for (int step = 0; step < 30; step++) {
                 Entries entry = entries.get(random.nextInt(entries.size()));
@@ -55,7 +60,7 @@ class BookTest {
     void itHoldsEnoughForWhicheverDoubtsTheCutKeepsAndIsExactOnceTheyAreCertain() {
         List<Entries> entries = rivals();
         for (int round = 0; round < 200; round++) {
-            Book fresh = new Book(new SlotIndex(round), round);
+            Book fresh = emptyBook(round);
             Set<Entries> certain = new HashSet<>();
             List<Entries> doubts = new ArrayList<>();
             for (int step = 0; step < 20; step++) {
@@ -79,28 +84,16 @@ class BookTest {
     }
 
     @Test
-    void anEntryIsAChangeOnlyIfItTakesThePlaceOfADeposit() {
-        Entries first = bidOn(1, 5, 7);
-        Entries lower = bidOn(1, 6, 3);
-        assertThat(kindOf(withdrawal(1, 6))).isEqualTo(Book.Kind.GUARD);
+    void aWithdrawalIsAGuardUnlessItTakesBackABid() {
+        Entries first = bidOn(1, 5, 0);
+        Entries last = withdrawal(1, 5);
+        assertThat(kindOf(last)).isEqualTo(Book.Kind.GUARD);
         count(first);
-        assertThat(Stream.of(lower, withdrawal(1, 5), bidOn(1, 4, 9), withdrawal(1, 4), bidOn(2, 6, 3))
-                        .map(this::kindOf))
-                .containsExactly(Book.Kind.CHANGE, Book.Kind.CHANGE, Book.Kind.BID, Book.Kind.GUARD, Book.Kind.BID);
-        count(lower);
-        assertThat(Stream.of(first, lower).map(this::kindOf))
-                .as("a copy keeps its kind")
-                .containsExactly(Book.Kind.BID, Book.Kind.CHANGE);
-    }
-
-    /** It passed no check of the funds, so it must not buy its copies the room of a large trader. */
-    @Test
-    void aCopyOfAnOverriddenEntryHasNoDeposit() {
-        Entries late = bidOn(1, 1, Money.MAX.cents());
-        count(withdrawal(1, 2));
-        count(late);
-        assertThat(book.effect(slot(late), late, 0).depositCents()).isZero();
-        assertThat(book.funded(KEY)).isEqualTo(new Book.Funded(0, 0));
+        assertThat(Stream.of(bidOn(1, 6, 3), last, withdrawal(1, 4)).map(this::kindOf))
+                .containsExactly(Book.Kind.BID, Book.Kind.WITHDRAWAL, Book.Kind.GUARD);
+        count(last);
+        assertThat(kindOf(withdrawal(1, 6))).isEqualTo(Book.Kind.GUARD);
+        assertThat(kindOf(last)).as("a copy keeps its kind").isEqualTo(Book.Kind.WITHDRAWAL);
     }
 
     @Test
@@ -121,7 +114,6 @@ class BookTest {
             book.count(new Digest(i, 0, 0, 0), largest, 0);
         }
         assertThat(book.heldCents(KEY)).isEqualTo(DepositCounter.MAX_HELD_CENTS);
-        assertThat(book.funded(KEY).cents()).isPositive();
     }
 
     /** Of two keys on a few lines, with many equal revisions. */

@@ -13,14 +13,12 @@ import gavel.core.ManualHost;
 import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
-import gavel.core.lane.Proposer;
 import gavel.core.lane.ShardLimits;
-import gavel.core.receipt.SlotIndex;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.EntryAllowances;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -30,59 +28,36 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An account that may add no more bids can still change those that it has. */
+/** An account that may add no more bids can still withdraw those that it has. */
 class ChangesTest {
     private static final int BIDS = 40;
 
     private final Bench large = new Bench();
-    private final Book book = new Book(new SlotIndex(1), 1);
+    private final Book book = BookTest.emptyBook(1);
     private final Allotment allotment = new Allotment(
             large.self,
             large.auction::bidders,
             book,
             _ -> book.heldCents(ACCOUNT.key().verifyingKey()),
-            new Rooms(),
-            1);
+            new Room(),
+            () -> ShardLimits.ENTRIES_PER_SHARD);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void withNoRoomLeftEveryBidCanBeLoweredAndThenWithdrawn(boolean restarts) {
+    void withNoRoomLeftEveryBidCanBeWithdrawnWhateverItsDeposit(boolean restarts) {
         Bench bench = small();
-        assertThat(send(bench, lines().map(line -> bidOn(line, 1, 2)))).containsOnly("receipt");
+        assertThat(send(bench, lines().map(line -> bidOn(line, 1, line % 2)))).containsOnly("receipt");
         if (restarts) {
             bench = bench.restarted();
             bench.run(500);
         }
         useUpTheRoom(bench);
 
-        assertThat(send(bench, lines().map(line -> bidOn(line, 2, 1))))
-                .hasSize(BIDS)
-                .containsOnly("receipt");
+        assertThat(send(bench, bidOn(1, 2, 1))).containsExactly("no_room");
         assertThat(send(bench, lines().map(line -> withdrawal(line, 3))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
         assertThat(bench.heldCents(0)).isZero();
-    }
-
-    @Test
-    void bidsThatAnotherValidatorTookCanBeWithdrawnOneByOneWithNoRoomLeft() {
-        lines().map(line -> bidOn(line, 1, 1)).forEach(bid -> book.count(slot(bid), bid, 0));
-        int forChangesOnly = Proposer.keptForChanges(large.self);
-        assertThat(admit(bid(1), forChangesOnly)).contains(Reason.BUSY);
-
-        // The others of a quorum take the rest.
-        for (int line = 1; line <= Math.ceilDiv(BIDS, Batches.CLUSTER.quorum()); line++) {
-            assertThat(admit(withdrawal(line, 2), forChangesOnly)).isEmpty();
-        }
-    }
-
-    @Test
-    void aFirstBidOnALineTakesNoRoomForChangesNorDoesOneAfterAWithdrawal() {
-        Bench bench = small();
-        send(bench, all(bidOn(1, 1, 2), bidOn(2, 1, 2), withdrawal(2, 2)));
-        useUpTheRoom(bench);
-        assertThat(send(bench, all(bidOn(3, 1, 2), bidOn(2, 3, 2), bidOn(1, 0, 2), bidOn(1, 2, 2))))
-                .containsExactly("busy", "busy", "busy", "receipt");
     }
 
     @Test
@@ -91,57 +66,71 @@ class ChangesTest {
         send(bench, lines().map(line -> bidOn(line, 1, 2)));
         useUpTheRoom(bench);
 
-        assertThat(send(bench, withdrawal(BIDS + 1, 1))).containsExactly("receipt");
-        List<String> more = send(bench, lines().map(line -> withdrawal(2 * BIDS + line, 1)));
-        assertThat(Collections.frequency(more, "busy")).isEqualTo(BIDS);
+        assertThat(send(bench, lines().map(line -> withdrawal(BIDS + line, 1))))
+                .startsWith("receipt")
+                .endsWith("too_many_bids");
         assertThat(send(bench, lines().map(line -> withdrawal(line, 2))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
     }
 
     @Test
-    void atItsLimitOfEntriesAnAccountCanLowerAPriceAndWithdraw() {
-        assertThat(admit(bidOn(1, 1, 2))).isEmpty();
-        countEntriesUpTo(ShardLimits.ENTRIES_PER_ACCOUNT);
-
-        assertThat(admit(bidOn(2, 1, 1))).contains(Reason.TOO_MANY_BIDS);
-        assertThat(admit(withdrawal(2, 2))).isEmpty();
-        assertThat(admit(bidOn(1, 2, 1))).isEmpty();
-        assertThat(admit(withdrawal(1, 3))).isEmpty();
-        assertThat(admit(bidOn(1, 4, 1))).contains(Reason.TOO_MANY_BIDS);
+    void anAllowanceKeepsRoomForChangesOfPrice() {
+        Bench bench = small();
+        send(bench, lines().map(line -> bidOn(line, 1, 2)));
+        useUpTheRoom(bench);
+        allow(bench, 20_000);
+        assertThat(send(bench, lines().map(line -> bidOn(line, 2, 1))))
+                .hasSize(BIDS)
+                .containsOnly("receipt");
     }
 
     @Test
-    void atTwiceItsLimitItCanOnlyWithdrawWhatStands() {
-        assertThat(admit(bidOn(1, 1, 2))).isEmpty();
-        countEntriesUpTo(2 * ShardLimits.ENTRIES_PER_ACCOUNT);
-
-        assertThat(admit(withdrawal(2, 2))).contains(Reason.TOO_MANY_BIDS);
-        assertThat(admit(bidOn(1, 2, 1))).contains(Reason.TOO_MANY_BIDS);
-        assertThat(admit(withdrawal(1, 3))).isEmpty();
+    void pastItsAllowanceAnAccountCanOnlyWithdrawUntilTheExchangeRaisesIt() {
+        allow(large, 2);
+        assertThat(send(large, all(bidOn(1, 1, 2), bidOn(2, 1, 0), bidOn(3, 1, 2), bidOn(1, 2, 1))))
+                .containsExactly("receipt", "receipt", "too_many_bids", "too_many_bids");
+        assertThat(send(large, all(withdrawal(1, 3), withdrawal(2, 3), withdrawal(3, 3))))
+                .hasSize(3)
+                .containsOnly("receipt");
+        allow(large, 3);
+        assertThat(send(large, all(bidOn(1, 4, 2), bidOn(2, 4, 2)))).containsExactly("receipt", "too_many_bids");
     }
 
     @Test
-    void theKeyThatReplacesARevokedOneHasALimitOfItsOwn() {
-        countEntriesUpTo(2 * ShardLimits.ENTRIES_PER_ACCOUNT);
+    void everyRowOfAFilePastTheAllowanceIsRefusedAtOnce() {
+        allow(large, 0);
+        assertThat(large.send(1, bids(ACCOUNT, 500)).words()).hasSize(500).containsOnly("too_many_bids");
+    }
+
+    @Test
+    void bidsInOtherLanesCountAgainstTheDefaultAllowance() {
+        countBidsUpTo(EntryAllowances.DEFAULT - 1);
+        assertThat(admit(bidOn(1, 1, 2))).isEmpty();
+        assertThat(admit(bidOn(2, 1, 2))).contains(Reason.TOO_MANY_BIDS);
+    }
+
+    @Test
+    void theKeyThatReplacesARevokedOneHasAnAllowanceOfItsOwn() {
+        countBidsUpTo(EntryAllowances.DEFAULT);
         large.log(new Instruction.Revoke("a", Batches.NEW_KEY.key().verifyingKey()));
         assertThat(admit(bid(Batches.NEW_KEY, 0, 1))).isEmpty();
     }
 
-    private void countEntriesUpTo(int count) {
+    private static void allow(Bench bench, int bids) {
+        bench.log(new Instruction.Allow(List.of(new Instruction.Allowance("a", bids))));
+    }
+
+    private void countBidsUpTo(int count) {
         Entries free = bid(0);
         Random random = new Random(1);
-        while (book.entryCount(free.key(0)) < count) {
+        while (book.bidCount(free.key(0)) < count) {
             book.count(new Digest(random.nextLong(), 0, 0, 0), free, 0);
         }
     }
 
     private Optional<Reason> admit(Entries entry) {
-        return admit(entry, 100_000);
-    }
-
-    private Optional<Reason> admit(Entries entry, int free) {
-        return allotment.admit(0, entry, slot(entry), 0, free);
+        return allotment.admit(0, entry, slot(entry), 0);
     }
 
     private static Stream<Integer> lines() {

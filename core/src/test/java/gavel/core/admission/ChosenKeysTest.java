@@ -24,8 +24,7 @@ class ChosenKeysTest {
     /** A hash map searches a bin of equal hash codes as a tree only if its keys have an order of their own. */
     @ParameterizedTest
     @ValueSource(
-            classes = {Book.class, Rooms.class, OldDeposits.class, Standings.class, VoteCollector.class, Suspects.class
-            })
+            classes = {Book.class, Room.class, OldDeposits.class, Standings.class, VoteCollector.class, Suspects.class})
     void everyMapHasKeysThatAreOrdered(Class<?> holder) {
         List<Class<?>> keys = Arrays.stream(holder.getNestMembers())
                 .flatMap(member -> Arrays.stream(member.getDeclaredFields()))

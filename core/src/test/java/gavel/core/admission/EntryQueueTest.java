@@ -24,7 +24,7 @@ class EntryQueueTest {
                 entry,
                 entry.leaf(0),
                 Batches.slot(entry),
-                new Suspects.Source(1, 0, false),
+                new Suspects.Source(1, 0),
                 new ClientRequest(1, 1, reply.answers::add).seat(0),
                 bench.host.monotonicNs(),
                 false));

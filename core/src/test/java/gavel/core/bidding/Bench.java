@@ -19,7 +19,7 @@ import static gavel.core.bidding.Batches.votes;
 
 import gavel.core.ManualHost;
 import gavel.core.NetworkedHost;
-import gavel.core.admission.Rooms;
+import gavel.core.admission.Room;
 import gavel.core.close.Closing;
 import gavel.core.host.Self;
 import gavel.core.lane.SharedHeap;
@@ -73,7 +73,7 @@ public final class Bench {
     public final Self self;
     final Ledger ledger = new Ledger(CLUSTER);
     public final Auction auction;
-    final Rooms rooms = new Rooms();
+    final Room room = new Room();
     public final Lanes lanes;
     public final Closing closing;
     public final List<CutProof> cutsSubmitted = new ArrayList<>();
@@ -126,7 +126,7 @@ public final class Bench {
         }
         orders.forEach(this::log);
         auction = ledger.auction(AUCTION).orElseThrow();
-        lanes = new Lanes(self, () -> auction, this::isOpen, this::heldCents, heap, rooms, () -> {}, this::onCertified);
+        lanes = new Lanes(self, () -> auction, this::isOpen, this::heldCents, heap, room, () -> {}, this::onCertified);
         closing = new Closing(self, AUCTION, ns(CLOSE_MS), lanes, cutsSubmitted::add);
         lanes.inheritance().inherit(memories);
         self.activate();

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class HeapShareTest {
     @Test
     void aHeaderThatIsFullOfRecordsTakesTheRoomOfTwo() {
-        assertThat(takenWith(BatchHeader.MAX_RECORDS)).isEqualTo(takenWith(1) + 1);
+        assertThat(takenWith(BatchHeader.MAX_RECORDS)).isEqualTo(takenWith(1) + ShardLimits.ENTRIES_PER_BATCH);
     }
 
     @Test

@@ -7,7 +7,7 @@ import gavel.core.NetworkedHost;
 import gavel.core.Reachable;
 import gavel.core.TestCluster;
 import gavel.core.VirtualHost;
-import gavel.core.admission.Rooms;
+import gavel.core.admission.Room;
 import gavel.core.bidding.Lanes;
 import gavel.core.host.Self;
 import gavel.core.lane.ShardLimits;
@@ -81,7 +81,7 @@ class SwollenCloseTest {
                             VirtualHost.emptyDisk(),
                             (to, message) -> send(number, to.validator(), message)));
             self.learnBoot(number, 1);
-            lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, this, new Rooms(), () -> {}, this::onCertified);
+            lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, this, new Room(), () -> {}, this::onCertified);
             closing = new Closing(self, id, listing.closeNs(), lanes, attested::add);
             lanes.inheritance().inherit(Map.of(1, mostClaims(number)));
             self.activate();

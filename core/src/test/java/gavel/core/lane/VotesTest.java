@@ -19,6 +19,7 @@ import static gavel.core.bidding.Bench.NO_BOOTS;
 import static gavel.core.bidding.Bench.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Entries;
@@ -229,7 +230,7 @@ class VotesTest {
     @Test
     void anOwnersEntriesAndEvenItsEmptyBatchesEndAtItsPartOfTheShardAndOthersGoOn() {
         Batch nearlyAll =
-                batch(LANE, 1, ShardLimits.entriesPerOwner(bench.self) - 5, Digest.ZERO, bid(1), 0, List.of());
+                batch(LANE, 1, allItsRoom() - 3 - 2 * ShardLimits.ENTRIES_PER_BATCH, Digest.ZERO, bid(1), 0, List.of());
         bench.propose(nearlyAll);
         bench.certify(nearlyAll, 5);
         assertThat(bench.propose(after(nearlyAll, times(3, bid(1))))).isEmpty();
@@ -241,15 +242,21 @@ class VotesTest {
     }
 
     @Test
-    void aSmallHeapVotesForNoMoreThanItCouldOpen() {
-        bench.host.heapBytes = 8 << 20;
+    void aSmallHeapVotesForNoMoreBidsThanItCouldOpenAndThenStillForWithdrawals() {
+        bench.host.heapBytes = 4 << 20;
         Batch thousand = first(times(1_000, bid(1)));
         assertThat(bench.propose(thousand, after(thousand, thousand.entries()))).containsExactly("vote 2.1#1");
+        assertThat(bench.propose(after(thousand, times(1_000, Batches.withdrawal(1, 1)))))
+                .containsExactly("vote 2.1#2");
+    }
+
+    private int allItsRoom() {
+        return ShardLimits.entriesPerOwner(bench.self) + ShardLimits.withdrawalsPerOwner(bench.self);
     }
 
     @Test
     void whatAnOwnerHasInOtherAuctionsCountsAgainstItsPart() {
-        bench.takenElsewhere = owner -> owner == 2 ? ShardLimits.entriesPerOwner(bench.self) - 1 : 0;
+        bench.takenElsewhere = owner -> owner == 2 ? allItsRoom() - 1 : 0;
         assertThat(bench.propose(one, first(new LaneId(3, 1), bid(1)))).containsExactly("vote 3.1#1");
     }
 

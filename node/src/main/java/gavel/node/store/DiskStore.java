@@ -2,6 +2,7 @@ package gavel.node.store;
 
 import gavel.core.host.Store;
 import gavel.node.store.Database.Change;
+import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,6 +50,7 @@ public final class DiskStore implements Store, AutoCloseable {
     private record Step(@Nullable Change change, @Nullable Runnable action, long bytes) {}
 
     private final Database database;
+    private final Scratch scratch;
     private final Executor core;
     private final Consumer<Throwable> onFailure;
     private final LongConsumer onSyncNs;
@@ -81,6 +83,7 @@ public final class DiskStore implements Store, AutoCloseable {
         this.clockNs = clockNs;
         this.syncedNs = clockNs.getAsLong();
         this.database = database;
+        this.scratch = new Scratch(database.folder());
         this.core = core;
         this.onFailure = onFailure;
         this.onSyncNs = onSyncNs;
@@ -123,6 +126,15 @@ public final class DiskStore implements Store, AutoCloseable {
     public synchronized void prepareLog() {
         growingLog = true;
         notifyAll();
+    }
+
+    @Override
+    public LongBuffer scratch(int words) {
+        try {
+            return scratch.allocate(words);
+        } catch (StoreException e) {
+            throw failed(e);
+        }
     }
 
     @Override

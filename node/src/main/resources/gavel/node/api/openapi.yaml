@@ -988,6 +988,7 @@ components:
     Instruction:
       oneOf:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
+        - {$ref: "#/components/schemas/Instruction.Allow"}
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
         - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
@@ -1010,6 +1011,7 @@ components:
         propertyName: type
         mapping:
           enrol: "#/components/schemas/Instruction.Enrol"
+          allow: "#/components/schemas/Instruction.Allow"
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
           list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
@@ -1028,6 +1030,18 @@ components:
           recall: "#/components/schemas/Instruction.Recall"
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
+    Instruction.Allow:
+      type: object
+      required: [type, allowances]
+      properties:
+        type: {type: string, enum: [allow]}
+        allowances: {type: array, items: {$ref: "#/components/schemas/Instruction.Allowance"}}
+    Instruction.Allowance:
+      type: object
+      required: [account, bids]
+      properties:
+        account: {type: string}
+        bids: {type: integer}
     Instruction.Cancel:
       type: object
       required: [type, auction, reason]
@@ -1290,6 +1304,7 @@ components:
     Order.Content:
       oneOf:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
+        - {$ref: "#/components/schemas/Instruction.Allow"}
         - {$ref: "#/components/schemas/Instruction.Credit"}
         - {$ref: "#/components/schemas/Instruction.ListAuction"}
         - {$ref: "#/components/schemas/Instruction.ListAuctionV1"}
@@ -1313,6 +1328,7 @@ components:
         propertyName: type
         mapping:
           enrol: "#/components/schemas/Instruction.Enrol"
+          allow: "#/components/schemas/Instruction.Allow"
           credit: "#/components/schemas/Instruction.Credit"
           list_auction: "#/components/schemas/Instruction.ListAuction"
           list_auction_v1: "#/components/schemas/Instruction.ListAuctionV1"
@@ -1520,7 +1536,7 @@ components:
         index: {type: integer}
     Reason:
       type: string
-      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken, outdated_entry, old_auction, key_revoked, account_suspended]
+      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken, outdated_entry, old_auction, key_revoked, account_suspended, no_room]
     ReceiptHeader:
       type: object
       required: [auction, shard, lane, number, first, count, root, previous]

@@ -9,7 +9,7 @@ public enum Reason {
     BAD_SIGNATURE("the signature does not verify"),
     BAD_PROOF("the ciphertext's proof does not verify for this slot"),
     INSUFFICIENT_FUNDS("the deposit is more than the account has free"),
-    TOO_MANY_BIDS("the account has reached its limit of entries in this auction"),
+    TOO_MANY_BIDS("the account has used its allowance in this auction, which the exchange can raise"),
     CLOSED("the auction has closed"),
     CANCELLED("the auction was cancelled"),
     BUSY("this validator has more than it can take now"),
@@ -20,7 +20,8 @@ public enum Reason {
     OUTDATED_ENTRY("affirmations and changes without a date are no longer taken, so upgrade the program that made it"),
     OLD_AUCTION("a release before 4.0.0 listed this auction, so it closes with the entries that it has"),
     KEY_REVOKED("the exchange has revoked this key, so none of its entries count in this auction"),
-    ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction");
+    ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction"),
+    NO_ROOM("there is no room for more of this account's entries. The exchange can keep room with an allowance");
 
     private final String explanation;
 
@@ -34,7 +35,7 @@ public enum Reason {
 
     /** Whether the refusal is about the validator and not the entry, so that the client should go elsewhere. */
     public boolean isAboutValidator() {
-        return this == BUSY || this == NO_QUORUM || this == NOT_READY;
+        return this == BUSY || this == NO_QUORUM || this == NOT_READY || this == NO_ROOM;
     }
 
     /**
@@ -60,6 +61,7 @@ public enum Reason {
                     BUSY,
                     NO_QUORUM,
                     NOT_READY,
+                    NO_ROOM,
                     OVERTAKEN -> false;
         };
     }

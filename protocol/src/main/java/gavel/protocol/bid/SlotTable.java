@@ -1,9 +1,8 @@
 package gavel.protocol.bid;
 
+import gavel.protocol.bid.PagedRows.Overflow;
 import gavel.wire.Digest;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Numbers slots from 0 as they are first seen, with a few longs of the caller's beside each. It holds millions with no
@@ -12,13 +11,11 @@ import java.util.List;
 public final class SlotTable {
     public static final int ABSENT = -1;
 
-    private static final int PAGE_BITS = 10;
     private static final int PART_BITS = 8;
     private static final int SLOT_WORDS = 4;
 
     private final long salt;
-    private final int stride;
-    private final List<long[]> pages = new ArrayList<>();
+    private final PagedRows rows;
 
     /** Open addressing. A cell is the hash's low 32 bits over the slot's number plus one, or 0 if it is free. */
     private final long[][] parts = new long[1 << PART_BITS][4];
@@ -28,8 +25,13 @@ public final class SlotTable {
 
     /** @param salt secret from bidders, who could otherwise grind slots that collide */
     public SlotTable(int columns, long salt) {
+        this(columns, salt, Overflow.NONE);
+    }
+
+    public SlotTable(int columns, long salt, Overflow overflow) {
+
         this.salt = salt;
-        this.stride = SLOT_WORDS + columns;
+        this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
     }
 
     public int size() {
@@ -58,28 +60,26 @@ public final class SlotTable {
             return (int) part[at] - 1;
         }
         size++;
-        while (number >> PAGE_BITS >= pages.size()) {
-            pages.add(new long[stride << PAGE_BITS]);
-        }
-        long[] words = {slot.w0(), slot.w1(), slot.w2(), slot.w3()};
-        System.arraycopy(words, 0, page(number), offset(number), SLOT_WORDS);
+        rows.growTo(number);
+        rows.set(number, 0, slot.w0());
+        rows.set(number, 1, slot.w1());
+        rows.set(number, 2, slot.w2());
+        rows.set(number, 3, slot.w3());
         part[at] = hash << Integer.SIZE | (number + 1);
         parts[which] = withRoom(part, ++partSizes[which]);
         return number;
     }
 
     public Digest slot(int number) {
-        long[] page = page(number);
-        int at = offset(number);
-        return new Digest(page[at], page[at + 1], page[at + 2], page[at + 3]);
+        return new Digest(rows.get(number, 0), rows.get(number, 1), rows.get(number, 2), rows.get(number, 3));
     }
 
     public long get(int number, int column) {
-        return page(number)[offset(number) + SLOT_WORDS + column];
+        return rows.get(number, SLOT_WORDS + column);
     }
 
     public void set(int number, int column, long value) {
-        page(number)[offset(number) + SLOT_WORDS + column] = value;
+        rows.set(number, SLOT_WORDS + column, value);
     }
 
     private int probe(long[] part, int hash, Digest slot) {
@@ -126,13 +126,5 @@ public final class SlotTable {
 
     private static int partOf(long hash) {
         return (int) (hash >>> (Long.SIZE - PART_BITS));
-    }
-
-    private long[] page(int number) {
-        return pages.get(number >> PAGE_BITS);
-    }
-
-    private int offset(int number) {
-        return (number & ((1 << PAGE_BITS) - 1)) * stride;
     }
 }

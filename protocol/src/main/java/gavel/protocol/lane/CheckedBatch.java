@@ -10,18 +10,24 @@ import java.util.List;
 /**
  * A batch whose slots have been computed and whose signatures have been checked, each against the key in its entry.
  * Whether that key is an account's is the ledger's to say. Never change the parts.
- *
- * @param slots 32 bytes for each entry
  */
-public record CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) {
+public record CheckedBatch(StampedBatch batch, BitSet wellSigned) {
+    /** @param slots 32 bytes for each entry */
+    public CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) {
+        this(
+                new StampedBatch(
+                        batch.header(), batch.stampNs(), new BatchBody(batch.header(), batch.entries(), slots)),
+                wellSigned);
+    }
+
     /** Checks the batches together, which costs less than one by one. */
     public static List<CheckedBatch> check(List<StampedBatch> batches) {
         SignatureBatch signatures = new SignatureBatch();
-        List<byte[]> slots = batches.stream().map(CheckedBatch::slots).toList();
-        for (int b = 0; b < batches.size(); b++) {
-            Entries entries = batches.get(b).entries();
+        for (StampedBatch batch : batches) {
+            Entries entries = batch.entries();
+            byte[] slots = batch.body().slots();
             for (int i = 0; i < entries.count(); i++) {
-                entries.addSignature(signatures, Digest.read(slots.get(b), i * Digest.SIZE), i);
+                entries.addSignature(signatures, Digest.read(slots, i * Digest.SIZE), i);
             }
         }
         BitSet valid = signatures.verify();
@@ -29,7 +35,7 @@ public record CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) 
         int position = 0;
         for (StampedBatch batch : batches) {
             int end = position + batch.entries().count();
-            checked.add(new CheckedBatch(batch, slots.get(checked.size()), valid.get(position, end)));
+            checked.add(new CheckedBatch(batch, valid.get(position, end)));
             position = end;
         }
         return checked;
@@ -39,29 +45,27 @@ public record CheckedBatch(StampedBatch batch, byte[] slots, BitSet wellSigned) 
     public static CheckedBatch vouchedFor(StampedBatch batch) {
         BitSet all = new BitSet();
         all.set(0, batch.entries().count());
-        return new CheckedBatch(batch, slots(batch), all);
+        // Here, on a worker, and not by whoever first needs one.
+        var _ = batch.body().slots();
+        return new CheckedBatch(batch, all);
     }
 
     public CheckedBatch stamped(long stampNs) {
         return stampNs == batch.stampNs()
                 ? this
-                : new CheckedBatch(new StampedBatch(batch.header(), stampNs, batch.entries()), slots, wellSigned);
+                : new CheckedBatch(new StampedBatch(batch.header(), stampNs, batch.body()), wellSigned);
     }
 
     public Digest slot(int index) {
-        return Digest.read(slots, index * Digest.SIZE);
+        return Digest.read(slots(), index * Digest.SIZE);
     }
 
     public boolean allWellSigned() {
-        return wellSigned.cardinality() == batch.entries().count();
+        return wellSigned.cardinality() == batch.header().count();
     }
 
-    private static byte[] slots(StampedBatch batch) {
-        Entries entries = batch.entries();
-        byte[] packed = new byte[entries.count() * Digest.SIZE];
-        for (int i = 0; i < entries.count(); i++) {
-            entries.slot(batch.header().auction(), batch.header().shard(), i).write(packed, i * Digest.SIZE);
-        }
-        return packed;
+    /** 32 bytes for each entry. */
+    public byte[] slots() {
+        return batch.body().slots();
     }
 }

@@ -5,6 +5,7 @@ import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction.Enrolment;
 import gavel.protocol.ledger.Instruction.Transfer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,14 @@ final class AccountOrders {
                     .payDue(firstUnsettled));
         }
         return ruling();
+    }
+
+    Ruling allow(List<Instruction.Allowance> rows) {
+        rows.forEach(row ->
+                RefusedException.unless(find(row.account()).isPresent(), Refusal.UNKNOWN_ACCOUNT, row.account()));
+        return new HashSet<>(rows).equals(new HashSet<>(accounts.allowances().rows()))
+                ? Ruling.REPEATED
+                : Ruling.applied(() -> accounts.allow(rows));
     }
 
     Ruling suspend(String name, boolean suspended) {

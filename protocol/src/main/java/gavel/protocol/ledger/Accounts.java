@@ -23,10 +23,12 @@ final class Accounts {
     private final Map<VerifyingKey, Integer> byKey = new ConcurrentHashMap<>();
 
     private final Bars bars = new Bars();
+    private EntryAllowances allowances;
     private long records;
 
     Accounts(Cluster cluster) {
         this.cluster = cluster;
+        this.allowances = new EntryAllowances(cluster, List.of());
     }
 
     /** What an account counts for against the ledger's limit. */
@@ -60,6 +62,14 @@ final class Accounts {
 
     Bars bars() {
         return bars;
+    }
+
+    EntryAllowances allowances() {
+        return allowances;
+    }
+
+    void allow(List<Instruction.Allowance> all) {
+        allowances = new EntryAllowances(cluster, all);
     }
 
     boolean isRevoked(VerifyingKey key) {
@@ -98,10 +108,11 @@ final class Accounts {
     }
 
     Bidders live(int auction, Digest id) {
-        return new Bidders(rows, byKey, bars, auction, id);
+        return new Bidders(rows, byKey, bars, this::allowances, auction, id);
     }
 
     Bidders frozen(int auction, Digest id) {
-        return new Bidders(new ArrayList<>(rows), byKey, bars, auction, id);
+        EntryAllowances fixed = allowances;
+        return new Bidders(new ArrayList<>(rows), byKey, bars, () -> fixed, auction, id);
     }
 }

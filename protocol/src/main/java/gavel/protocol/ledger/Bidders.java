@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * The accounts as one auction sees them, by dense number. Until the close entry it follows the ledger and belongs to
@@ -13,13 +14,21 @@ public final class Bidders {
     private final List<Accounts.Row> rows;
     private final Map<VerifyingKey, Integer> byKey;
     private final Bars bars;
+    private final Supplier<EntryAllowances> allowances;
     private final int auction;
     private final Digest id;
 
-    Bidders(List<Accounts.Row> rows, Map<VerifyingKey, Integer> byKey, Bars bars, int auction, Digest id) {
+    Bidders(
+            List<Accounts.Row> rows,
+            Map<VerifyingKey, Integer> byKey,
+            Bars bars,
+            Supplier<EntryAllowances> allowances,
+            int auction,
+            Digest id) {
         this.rows = rows;
         this.byKey = byKey;
         this.bars = bars;
+        this.allowances = allowances;
         this.auction = auction;
         this.id = id;
     }
@@ -76,6 +85,10 @@ public final class Bidders {
     /** What the account's deposits in this auction may add up to. */
     public long fundsCents(int number) {
         return account(number).fundsCents(auction);
+    }
+
+    public EntryAllowances allowances() {
+        return allowances.get();
     }
 
     private Account account(int number) {

@@ -12,8 +12,10 @@ import gavel.protocol.bid.Amounts;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -45,6 +47,7 @@ public sealed interface Instruction extends Order.Content {
             case Revoke revoke -> TOPIC.hash("key", revoke.account());
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case WithdrawLots lots -> TOPIC.hash("lots", lots);
+            case Allow _ -> TOPIC.hash("allowances");
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
             case Recall _, RecallV1 _ -> TOPIC.hash("recall");
@@ -88,6 +91,30 @@ public sealed interface Instruction extends Order.Content {
     record Enrol(List<Enrolment> accounts) implements Instruction {
         public Enrol {
             accounts = rows(accounts);
+        }
+    }
+
+    /** How many bids an account may send in an auction. A change of price is one more, and a withdrawal is none. */
+    record Allowance(String account, int bids) {
+        public Allowance {
+            Names.check("account", account);
+            if (bids < 0) {
+                throw new IllegalArgumentException("an allowance cannot be negative");
+            }
+        }
+    }
+
+    /** Takes the place of all earlier allowances, at once and in open auctions too. Every other account has the default. */
+    @Tag(30)
+    record Allow(List<Allowance> allowances) implements Instruction {
+        public Allow {
+            allowances = allowances.isEmpty() ? List.of() : rows(allowances);
+            Set<String> named = new HashSet<>();
+            for (Allowance row : allowances) {
+                if (!named.add(row.account())) {
+                    throw new IllegalArgumentException("account " + row.account() + " has two allowances");
+                }
+            }
         }
     }
 

@@ -256,8 +256,11 @@ public final class Ledger {
         Optional<Snapshot.Upgrade> upgrade = upgradedAt == 0
                 ? Optional.empty()
                 : Optional.of(new Snapshot.Upgrade(upgradedAt, orders.topics(), payouts.keeping()));
-        Optional<Snapshot.Lines> lines = Optional.of(
-                        new Snapshot.Lines(auctions.linesAt(), accounts.bars().all(), succession.isRecalled()))
+        Optional<Snapshot.Lines> lines = Optional.of(new Snapshot.Lines(
+                        auctions.linesAt(),
+                        accounts.bars().all(),
+                        succession.isRecalled(),
+                        accounts.allowances().rows()))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines),
@@ -292,6 +295,7 @@ public final class Ledger {
         snapshot.accounts().forEach(accounts::put);
         upgradedAt = snapshot.upgrade().map(Snapshot.Upgrade::height).orElse(0L);
         snapshot.lines().ifPresent(lines -> accounts.bars().restore(lines.bars()));
+        accounts.allow(snapshot.lines().map(Snapshot.Lines::allowances).orElse(List.of()));
         snapshot.lines().filter(Snapshot.Lines::recalled).ifPresent(_ -> succession.markRecalled());
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));

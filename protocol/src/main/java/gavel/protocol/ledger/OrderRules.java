@@ -55,6 +55,7 @@ final class OrderRules {
         Barring barring = new Barring(auctions, accounts, order.issuedNs());
         return switch (instruction) {
             case Instruction.Enrol(var rows) -> draft.enrol(rows);
+            case Instruction.Allow(var rows) -> draft.allow(rows);
             case Instruction.Credit(String reference, var rows) ->
                 orders.once(reference, instruction, () -> draft.credit(rows));
             // Both forms are one order to its reference, so a repeat across an upgrade is still a repeat.
@@ -122,6 +123,7 @@ final class OrderRules {
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
+                    last.lines().ifPresent(lines -> accounts.allow(lines.allowances()));
                     last.lines().filter(Snapshot.Lines::hasAllNames).ifPresent(_ -> succession.markRecalled());
                     if (ledger.upgradedAt() > 0) {
                         succession.restoreNames(Stream.concat(

@@ -44,9 +44,9 @@ public record Snapshot(
      * @param height that of the first listing whose bids are lines, or 0
      * @param recalled whether the inherited names are known to be all of them
      */
-    public record Lines(long height, List<Bar> bars, boolean recalled) {
+    public record Lines(long height, List<Bar> bars, boolean recalled, List<Instruction.Allowance> allowances) {
         boolean isEmpty() {
-            return height == 0 && bars.isEmpty() && !recalled;
+            return height == 0 && bars.isEmpty() && !recalled && allowances.isEmpty();
         }
 
         /** A ledger lists nothing before it knows every inherited name. */

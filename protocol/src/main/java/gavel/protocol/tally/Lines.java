@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * the other lines are sorted after the close. Finding a late slot's place at once would let a sender who files a long line
  * backwards cost the square of its length.
  *
- * <p>The table has only hashes and slots' numbers. A line's 16 bytes are read from its entries, which the lanes hold anyway.
+ * <p>The table has only hashes and slots' numbers. A line's 16 bytes are in the register.
  */
 final class Lines implements LineRules.Table {
     private static final int PART_BITS = 8;

@@ -3,8 +3,10 @@ package gavel.protocol.tally;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
@@ -25,6 +27,8 @@ public final class Register {
     private static final int DEPOSIT = Copies.COLUMNS;
     private static final int REVISION = DEPOSIT + 1;
     private static final int PREVIOUS_AND_KEY = REVISION + 1;
+    private static final int LINE_HIGH = PREVIOUS_AND_KEY + 1;
+    private static final int LINE_LOW = LINE_HIGH + 1;
 
     // A key's columns. Its slots are a chain back from the latest, by their numbers plus one.
     private static final int TOTAL_DEPOSITS = 0;
@@ -46,8 +50,8 @@ public final class Register {
     private final Copies copies;
     private final Lines lines = new Lines(this);
 
-    /** By lane and batch number. What is seldom needed of an entry is read from these bytes, which the lanes hold anyway. */
-    private final List<List<Entries>> entriesByLane = new ArrayList<>();
+    /** By lane and batch number. Only the rules of earlier releases read these, which may be on disk. */
+    private final List<List<BatchBody>> entriesByLane = new ArrayList<>();
 
     private final BitSet withdrawals = new BitSet();
     private final BitSet retired = new BitSet();
@@ -59,12 +63,16 @@ public final class Register {
 
     /** @param salt secret from bidders. It changes no outcome. */
     public Register(int lots, long salt) {
+        this(lots, salt, PagedRows.Overflow.NONE);
+    }
+
+    public Register(int lots, long salt, PagedRows.Overflow overflow) {
         this.salt = salt;
         this.block = Math.clamp(MOST_UNUSED / Math.max(1, lots), 1, LARGEST_BLOCK);
         this.rows = new int[lots];
         this.blocksByLot = new int[lots][0];
-        this.slots = new SlotTable(PREVIOUS_AND_KEY + 1, salt);
-        this.keyNumbers = new SlotTable(LATEST + 1, salt);
+        this.slots = new SlotTable(LINE_LOW + 1, salt, overflow);
+        this.keyNumbers = new SlotTable(LATEST + 1, salt, overflow);
         this.copies = new Copies(slots);
     }
 
@@ -194,7 +202,7 @@ public final class Register {
     }
 
     Line line(int number) {
-        return entries(number).line(index(number), slot(number));
+        return new Line(slots.get(number, LINE_HIGH), slots.get(number, LINE_LOW));
     }
 
     Precedence precedence(int number) {
@@ -204,7 +212,7 @@ public final class Register {
     /** A batch that has the slot's entry, at {@link #index}. */
     public Entries entries(int number) {
         Copies.Copy copy = copies.get(number);
-        return entriesByLane.get(copy.lane()).get(copy.batch());
+        return entriesByLane.get(copy.lane()).get(copy.batch()).entries();
     }
 
     public int index(int number) {
@@ -226,7 +234,7 @@ public final class Register {
     private void file(CheckedBatch checked) {
         Entries entries = checked.batch().entries();
         int lane = copies.number(checked.batch().header().lane());
-        keep(lane, checked.batch().header().number(), entries);
+        keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
             int lot = entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
@@ -237,26 +245,26 @@ public final class Register {
             boolean wasVerified = number != unused && copies.isVerified(number);
             if (number == unused) {
                 addToLot(lot);
-                describe(number, entries, index);
+                describe(number, slot, entries, index);
                 copies.addFirst(number, copy, verified);
             } else {
                 copies.addAnother(number, copy, verified);
             }
             if (verified && !wasVerified && !isRetired(number)) {
-                lines.add(number, entries.line(index, slot));
+                lines.add(number, line(number));
             }
         }
     }
 
-    private void keep(int lane, int batch, Entries entries) {
+    private void keep(int lane, int batch, BatchBody body) {
         while (entriesByLane.size() <= lane) {
             entriesByLane.add(new ArrayList<>());
         }
-        List<Entries> ofLane = entriesByLane.get(lane);
+        List<BatchBody> ofLane = entriesByLane.get(lane);
         while (ofLane.size() <= batch) {
-            ofLane.add(Entries.NONE);
+            ofLane.add(body);
         }
-        ofLane.set(batch, entries);
+        ofLane.set(batch, body);
     }
 
     private void addToLot(int lot) {
@@ -267,9 +275,12 @@ public final class Register {
         rows[lot]++;
     }
 
-    private void describe(int number, Entries entries, int index) {
+    private void describe(int number, Digest slot, Entries entries, int index) {
         int key = number(entries.key(index));
         long depositCents = entries.depositCents(index);
+        Line line = entries.line(index, slot);
+        slots.set(number, LINE_HIGH, line.high());
+        slots.set(number, LINE_LOW, line.low());
         slots.set(number, DEPOSIT, depositCents);
         slots.set(number, REVISION, entries.revision(index));
         slots.set(number, PREVIOUS_AND_KEY, keyNumbers.get(key, LATEST) << Integer.SIZE | key);

@@ -11,11 +11,14 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Status;
+import gavel.protocol.ledger.EntryAllowances;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.LotRow;
+import gavel.rehearsal.workload.Workload;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,6 +142,21 @@ public final class Observer implements AutoCloseable {
             require(client.exchange(exchange)
                     .order(new Instruction.Credit(credits.getFirst().account(), credits)));
         }
+    }
+
+    /** Gives each large trader twice its rows, since its copies take room too. The default covers the other accounts. */
+    public void allow(SigningKey exchange, Workload workload) {
+        int[] rows = new int[workload.accounts().size()];
+        workload.bids().forEach(bid -> rows[bid.account()]++);
+        long ofShard =
+                Arrays.stream(rows).asLongStream().sum() / client.cluster().shards();
+        long large = Math.min(ofShard / 100, EntryAllowances.DEFAULT);
+        require(client.exchange(exchange)
+                .order(new Instruction.Allow(IntStream.range(0, rows.length)
+                        .filter(account -> rows[account] > large)
+                        .mapToObj(account -> new Instruction.Allowance(
+                                workload.accounts().get(account).name(), 2 * rows[account]))
+                        .toList())));
     }
 
     public void list(SigningKey exchange, Listing listing, List<LotRow> lots) {

@@ -112,6 +112,14 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(400);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 13})
+    void aClientFindsTheValidatorsThatStillKeepRoomForIt(int withoutRoom) {
+        Rush rush = run(-6_000, it -> it.withoutRoom.addAll(it.machines.subList(0, withoutRoom)));
+
+        assertThat(rush.waitMs(1, -6_000, END_MS)).isLessThan(withoutRoom == 7 ? 400 : 1_000);
+    }
+
     /** The last bids are sent 400 ms before the close, which is about the usual wait here, so receipts may follow it. */
     @ParameterizedTest
     @ValueSource(longs = {1, 4, 7})

@@ -71,6 +71,9 @@ final class Rush implements SimulatedClient.Front {
     /** The validators that have no room. */
     final Set<Machine> full = new HashSet<>();
 
+    /** These say that they have no room for any account. */
+    final Set<Machine> withoutRoom = new HashSet<>();
+
     /** The validators that say that bidding has closed, as a liar or a fast clock does. */
     final Set<Machine> refusers = new HashSet<>();
 
@@ -285,6 +288,8 @@ final class Rush implements SimulatedClient.Front {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
         } else if (refusers.contains(door)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
+        } else if (withoutRoom.contains(door)) {
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.NO_ROOM)));
         } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {

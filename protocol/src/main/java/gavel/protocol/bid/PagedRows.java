@@ -1,0 +1,59 @@
+package gavel.protocol.bid;
+
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Millions of rows of a few longs each, in pages that leave the heap when it is full. For one thread at a time. */
+public final class PagedRows {
+    /** Where pages go when the heap has no room for them. For any thread. */
+    public interface Overflow {
+        Overflow NONE = new Overflow() {};
+
+        default boolean isNeeded() {
+            return false;
+        }
+
+        /** So many zeros. */
+        default LongBuffer allocate(int words) {
+            return LongBuffer.allocate(words);
+        }
+    }
+
+    private static final int PAGE_BITS = 10;
+
+    private final int columns;
+    private final Overflow overflow;
+    private final List<LongBuffer> pages = new ArrayList<>();
+
+    /** The pages before this one are in the overflow. */
+    private int firstOnHeap;
+
+    public PagedRows(int columns, Overflow overflow) {
+        this.columns = columns;
+        this.overflow = overflow;
+    }
+
+    /** Adds rows of zeros until it has this one. In a full heap two pages leave for each that comes, since other things grow too. */
+    public void growTo(int row) {
+        while (row >> PAGE_BITS >= pages.size()) {
+            pages.add(LongBuffer.allocate(columns << PAGE_BITS));
+            for (int moved = 0; moved < 2 && firstOnHeap < pages.size() && overflow.isNeeded(); moved++) {
+                LongBuffer page = pages.get(firstOnHeap);
+                pages.set(firstOnHeap++, overflow.allocate(page.capacity()).put(page));
+            }
+        }
+    }
+
+    public long get(int row, int column) {
+        return pages.get(row >> PAGE_BITS).get(offset(row) + column);
+    }
+
+    public void set(int row, int column, long value) {
+        pages.get(row >> PAGE_BITS).put(offset(row) + column, value);
+    }
+
+    private int offset(int row) {
+        return (row & ((1 << PAGE_BITS) - 1)) * columns;
+    }
+}
