@@ -79,7 +79,7 @@ public final class Allotment {
      * says nothing of the account's funds or lines.
      */
     Optional<Reason> earlyObjection(int account, Entries entry, Digest slot) {
-        if (entry.isWithdrawal(0)) {
+        if (entry.isWithdrawal(0) || entry.isCommit(0)) {
             return Optional.empty();
         }
         if (hasUsedAllowance(account, entry.key(0)) && !book.has(slot)) {
@@ -121,7 +121,7 @@ public final class Allotment {
 
     private Room.Need need(int account, VerifyingKey key, Book.Kind kind, int index) {
         int forAccount = switch (kind) {
-            case BID ->
+            case BID, COMMIT ->
                 kept.forAllowance(
                         allowances().keptFor(bidders.get().name(account)),
                         allowances().total(shard));

@@ -1,13 +1,15 @@
 package gavel.core.admission;
 
+import static gavel.core.admission.LineTops.NONE;
+import static gavel.core.admission.LineTops.WITHDRAWN;
+
 import gavel.core.admission.KeyTotals.Sum;
+import gavel.core.admission.LineTops.Top;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
@@ -19,6 +21,7 @@ import java.util.OptionalInt;
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
+ * So does the line of a set's member until the set is committed.
  *
  * <p>It goes by keys and knows nothing of accounts. An account has one key that counts in an auction, so a revocation only
  * changes which key is asked about, and it does not matter whether an entry or the order arrives here first.
@@ -32,7 +35,10 @@ public final class Book implements DepositCounter {
         WITHDRAWAL,
 
         /** A withdrawal of a line that shows no bid here. It still stops one that is on its way. */
-        GUARD
+        GUARD,
+
+        /** It completes a set, and is on no line. */
+        COMMIT
     }
 
     /**
@@ -51,34 +57,29 @@ public final class Book implements DepositCounter {
         }
     }
 
-    /** The top's revision, over the low bits of its slot's number plus one. That sum is 0 while the line has only doubts. */
-    private static final int TOP = 0;
-
-    /** The top's deposit or {@link #WITHDRAWN}, over the high bits of that sum. */
-    private static final int DEPOSIT = 1;
-
-    private static final long WITHDRAWN = -1;
-
-    /** What a revision leaves of its column. */
-    private static final int LOW_BITS = Long.numberOfLeadingZeros(Revision.MOST);
-
-    private static final int HIGH_BITS = 6;
-
     private final SlotIndex slots;
+    private final boolean holdsDeposits;
     private final KeyTotals keys;
-    private final SlotTable lines;
+    private final LineTops lines;
+    private final StagedSets sets;
     private final Map<Integer, Doubt> doubts = new HashMap<>();
 
-    /** By slot number, as is the next. */
+    /** By slot number, as are the next two. */
     private final BitSet seen = new BitSet();
 
     private final BitSet tookBackABid = new BitSet();
+    private final BitSet doubtedCommits = new BitSet();
 
-    /** @param salt secret from bidders */
-    public Book(SlotIndex slots, long salt, PagedRows.Overflow overflow) {
+    /**
+     * @param holdsDeposits false under a credit limit, where the tally ignores them
+     * @param salt secret from bidders
+     */
+    public Book(SlotIndex slots, boolean holdsDeposits, long salt, PagedRows.Overflow overflow) {
         this.slots = slots;
+        this.holdsDeposits = holdsDeposits;
         this.keys = new KeyTotals(salt, overflow);
-        this.lines = new SlotTable(DEPOSIT + 1, salt, overflow);
+        this.lines = new LineTops(salt, overflow);
+        this.sets = new StagedSets(salt, overflow);
     }
 
     @Override
@@ -105,20 +106,22 @@ public final class Book implements DepositCounter {
 
     /** It changes nothing, so the entry need not have been checked. */
     Effect effect(Digest slot, Entries entries, int index) {
-        int line = lines.find(name(keys.find(entries.key(index)), slot, entries, index));
+        if (entries.isCommit(index)) {
+            return new Effect(Kind.COMMIT, has(slot), 0);
+        }
         Precedence precedence = entries.precedence(index, slot);
-        boolean overridden = top(line).filter(top -> top.overrides(precedence)).isPresent();
         Kind otherwise = precedence.withdrawal() ? Kind.GUARD : Kind.BID;
         if (has(slot)) {
             return new Effect(tookBackABid.get(slots.find(slot)) ? Kind.WITHDRAWAL : otherwise, true, 0);
         }
-        if (overridden) {
+        int line = lines.find(keys.find(entries.key(index)), entries.lot(index), entries.line(index, slot));
+        if (!rises(line, precedence)) {
             return new Effect(otherwise, false, 0);
         }
         return new Effect(
                 precedence.withdrawal() && mayShowABid(line) ? Kind.WITHDRAWAL : otherwise,
                 false,
-                Math.max(0, entries.depositCents(index) - heldCents(line)));
+                Math.max(0, depositCents(entries, index) - heldCents(line)));
     }
 
     @Override
@@ -134,72 +137,125 @@ public final class Book implements DepositCounter {
     private void enter(Digest slot, Entries entries, int index, boolean isCertain) {
         int number = slots.add(slot);
         int key = keys.add(entries.key(index));
-        int knownLines = lines.size();
-        int line = lines.add(name(key, slot, entries, index));
+        boolean isNew = !seen.get(number);
+        seen.set(number);
         Precedence precedence = entries.precedence(index, slot);
-        boolean rises = top(line).map(precedence::overrides).orElse(true);
-        long beforeCents = heldCents(line);
-        long cents =
-                Math.min(entries.depositCents(index), MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + beforeCents);
-        if (!seen.get(number)) {
-            seen.set(number);
-            keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
-            keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
-            if (rises && precedence.withdrawal() && line < knownLines && mayShowABid(line)) {
-                tookBackABid.set(number);
+        int set = precedence.tag() == Entries.NO_TAG ? NONE : sets.set(key, precedence.revision(), precedence.tag());
+        if (entries.isCommit(index)) {
+            boolean isDoubted = !isCertain && (isNew || doubtedCommits.get(number));
+            keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedCommits.get(number)));
+            doubtedCommits.set(number, isDoubted);
+            sets.commit(set, isCertain ? entries.commit(index).count() : 0);
+        } else {
+            int knownLines = lines.size();
+            int line = lines.add(key, entries.lot(index), entries.line(index, slot));
+            if (isNew) {
+                keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
+                keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
+                tookBackABid.set(number, precedence.withdrawal() && mayShowABid(line) && rises(line, precedence));
             }
-        }
-        if (rises) {
+            long beforeCents = heldCents(line);
+            long cents = Math.min(
+                    depositCents(entries, index), MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + beforeCents);
+            Top entry = new Top(precedence.revision(), number, set, precedence.withdrawal() ? WITHDRAWN : cents);
             int doubtedLines = doubts.size();
-            if (isCertain) {
-                setTop(line, number, precedence.revision(), precedence.withdrawal() ? WITHDRAWN : cents);
-                doubts.computeIfPresent(line, (_, doubt) -> doubt.greatest().overrides(precedence) ? doubt : null);
-            } else {
+            if (set != NONE) {
+                if (isNew) {
+                    stage(line, entry);
+                }
+            } else if (isCertain) {
+                raise(line, entry);
+            } else if (rises(line, precedence)) {
                 doubts.merge(line, new Doubt(precedence, cents), Doubt::and);
             }
             keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
             keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
         }
-    }
-
-    private void setTop(int line, int number, long revision, long deposit) {
-        lines.set(line, TOP, revision << LOW_BITS | low(number + 1L, LOW_BITS));
-        lines.set(line, DEPOSIT, deposit << HIGH_BITS | (number + 1L) >> LOW_BITS);
-    }
-
-    private Optional<Precedence> top(int line) {
-        if (line == SlotTable.ABSENT) {
-            return Optional.empty();
+        if (set != NONE) {
+            sets.releaseIfWhole(set, member -> release(key, sets.member(member)));
         }
-        long top = lines.get(line, TOP);
-        int number = (low(lines.get(line, DEPOSIT), HIGH_BITS) << LOW_BITS | low(top, LOW_BITS)) - 1;
-        return number < 0
-                ? Optional.empty()
-                : Optional.of(new Precedence(top >>> LOW_BITS, deposit(line) == WITHDRAWN, slots.slot(number)));
     }
 
-    private long deposit(int line) {
-        return lines.get(line, DEPOSIT) >> HIGH_BITS;
+    private void stage(int line, Top entry) {
+        int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit()));
+        if (rises(line, precedence(entry))) {
+            long cents = Math.max(stagedCents(line), entry.deposit());
+            if (!isBelowStaged(line, entry)) {
+                lines.setStaged(line, member);
+            }
+            sets.hold(lines.staged(line), cents);
+        }
     }
 
-    private static int low(long word, int bits) {
-        return (int) word & ((1 << bits) - 1);
+    private void release(int key, StagedSets.Member member) {
+        long beforeCents = heldCents(member.line());
+        int doubtedLines = doubts.size();
+        raise(member.line(), asTop(member));
+        keys.add(key, Sum.CHANGES, 1);
+        keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
+        keys.add(key, Sum.HELD_CENTS, heldCents(member.line()) - beforeCents);
+    }
+
+    /** Makes a certain entry its line's top, unless it is overridden. */
+    private void raise(int line, Top entry) {
+        Precedence precedence = precedence(entry);
+        if (rises(line, precedence)) {
+            lines.setTop(line, entry);
+            if (!isBelowStaged(line, entry)) {
+                lines.setStaged(line, NONE);
+            }
+            if (doubt(line)
+                    .filter(doubt -> !doubt.greatest().overrides(precedence))
+                    .isPresent()) {
+                doubts.remove(line);
+            }
+        }
+    }
+
+    private boolean rises(int line, Precedence precedence) {
+        return lines.top(line).map(top -> precedence.overrides(precedence(top))).orElse(true);
+    }
+
+    private boolean isBelowStaged(int line, Top entry) {
+        int staged = lines.staged(line);
+        return staged != NONE && precedence(asTop(sets.member(staged))).overrides(precedence(entry));
+    }
+
+    private Top asTop(StagedSets.Member member) {
+        return new Top(sets.revision(member.set()), member.slot(), member.set(), member.deposit());
+    }
+
+    private Precedence precedence(Top entry) {
+        long tag = entry.set() == NONE ? Entries.NO_TAG : sets.tag(entry.set());
+        return new Precedence(entry.revision(), tag, entry.deposit() == WITHDRAWN, slots.slot(entry.slot()));
     }
 
     private boolean mayShowABid(int line) {
-        return line != SlotTable.ABSENT && (deposit(line) != WITHDRAWN || doubts.containsKey(line));
+        return line != NONE
+                && (lines.top(line).filter(top -> top.deposit() != WITHDRAWN).isPresent()
+                        || doubt(line).isPresent()
+                        || lines.staged(line) != NONE);
     }
 
     private long heldCents(int line) {
-        if (line == SlotTable.ABSENT) {
+        if (line == NONE) {
             return 0;
         }
-        Doubt doubt = doubts.get(line);
-        return Math.max(deposit(line), doubt == null ? 0 : doubt.cents());
+        long undecidedCents =
+                Math.max(stagedCents(line), doubt(line).map(Doubt::cents).orElse(0L));
+        Optional<Top> top = lines.top(line);
+        return top.isPresent() ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
     }
 
-    private static Digest name(int key, Digest slot, Entries entries, int index) {
-        Line line = entries.line(index, slot);
-        return new Digest(line.high(), line.low(), key, entries.lot(index));
+    private long stagedCents(int line) {
+        return lines.staged(line) == NONE ? 0 : sets.heldCents(lines.staged(line));
+    }
+
+    private Optional<Doubt> doubt(int line) {
+        return doubts.isEmpty() ? Optional.empty() : Optional.ofNullable(doubts.get(line));
+    }
+
+    private long depositCents(Entries entries, int index) {
+        return holdsDeposits ? entries.depositCents(index) : 0;
     }
 }

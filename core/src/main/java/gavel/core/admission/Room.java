@@ -25,7 +25,7 @@ public final class Room {
 
     private static final int PARTS_OF_THE_LAST = 500;
 
-    /** Withdrawals of lines that show no bid, which an account can still send when it has no room. */
+    /** The guards and commits that an account can still send when it has no room. */
     private static final int SPARE_GUARDS = 16;
 
     /**
@@ -51,6 +51,8 @@ public final class Room {
         FOR_BIDS,
         FOR_WITHDRAWALS,
         SPARE,
+        /** The same room, counted apart so that batches use up no account's guards. */
+        SPARE_FOR_BATCHES,
         COMMON
     }
 
@@ -110,18 +112,16 @@ public final class Room {
 
         private Place placeFor(Need need, Supply supply) {
             VerifyingKey key = need.key();
-            return switch (need.kind()) {
-                case BID ->
-                    inAll.by(key, Place.FOR_BIDS) < need.kept() && freeForBids(supply) > 0
-                            ? Place.FOR_BIDS
-                            : Place.COMMON;
-                case WITHDRAWAL ->
-                    here.by(key, Place.FOR_WITHDRAWALS) < need.kept() ? Place.FOR_WITHDRAWALS : Place.COMMON;
-                case GUARD ->
-                    !hasCommonRoom(key, supply) && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply)
-                            ? Place.SPARE
-                            : Place.COMMON;
-            };
+            Book.Kind kind = need.kind();
+            if (kind == Book.Kind.WITHDRAWAL) {
+                return here.by(key, Place.FOR_WITHDRAWALS) < need.kept() ? Place.FOR_WITHDRAWALS : Place.COMMON;
+            }
+            if (inAll.by(key, Place.FOR_BIDS) < need.kept() && freeForBids(supply) > 0) {
+                return Place.FOR_BIDS;
+            }
+            boolean isSpared =
+                    kind != Book.Kind.BID && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply);
+            return isSpared && !hasCommonRoom(key, supply) ? Place.SPARE : Place.COMMON;
         }
 
         /** What is kept is promised in entries, however they are batched, so it pays for a batch only if nothing else can. */
@@ -129,7 +129,7 @@ public final class Room {
             if (ofEntry == Place.COMMON || hasCommonRoom(key, supply)) {
                 return Place.COMMON;
             }
-            return hasSpareRoom(supply) ? Place.SPARE : ofEntry;
+            return hasSpareRoom(supply) ? Place.SPARE_FOR_BATCHES : ofEntry;
         }
 
         private void add(VerifyingKey key, Place place, int weight) {
@@ -146,12 +146,14 @@ public final class Room {
     }
 
     private boolean hasSpareRoom(Supply supply) {
-        return inAll.left(Place.SPARE, supply.spare()) > 0;
+        return spareLeft(supply) > 0;
+    }
+
+    private int spareLeft(Supply supply) {
+        return inAll.left(Place.SPARE, inAll.left(Place.SPARE_FOR_BATCHES, supply.spare()));
     }
 
     private int freeForBids(Supply supply) {
-        return supply.free()
-                - inAll.left(Place.FOR_WITHDRAWALS, supply.forWithdrawals())
-                - inAll.left(Place.SPARE, supply.spare());
+        return supply.free() - inAll.left(Place.FOR_WITHDRAWALS, supply.forWithdrawals()) - spareLeft(supply);
     }
 }

@@ -48,6 +48,7 @@ import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
+import gavel.protocol.market.Collateral;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -119,7 +120,7 @@ public final class Lanes {
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
         this.slots = new SlotIndex(salt, self.heapSpace());
-        Book book = new Book(slots, salt, self.heapSpace());
+        Book book = new Book(slots, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
         DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
         this.allotment =
                 new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));

@@ -8,6 +8,7 @@ import static gavel.core.bidding.Batches.slot;
 import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
@@ -16,14 +17,17 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +38,7 @@ class BookTest {
     private final Book book = emptyBook(1);
 
     static Book emptyBook(long salt) {
-        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), salt, PagedRows.Overflow.NONE);
+        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), true, salt, PagedRows.Overflow.NONE);
     }
 
     @Test
@@ -105,6 +109,73 @@ class BookTest {
         assertThat(book.changeCount(KEY)).isEmpty();
         count(withdrawal);
         assertThat(book.changeCount(KEY)).hasValue(1);
+    }
+
+    @Test
+    void aSetHoldsTheLargerDepositOfEachLineUntilItIsWholeInWhateverOrderItComes() {
+        Sealer.SealedSet set = setOf(2, 4, 30);
+        List<Entries> parts =
+                new ArrayList<>(List.of(set.members().only(0), set.members().only(1), set.commit()));
+        for (int round = 0; round < 30; round++) {
+            Book fresh = emptyBook(round);
+            Collections.shuffle(parts, random);
+            for (Entries entry : List.of(bidOn(1, 1, 100), bidOn(2, 1, 10), parts.get(0), parts.get(1), parts.get(1))) {
+                fresh.count(slot(entry), entry, 0);
+            }
+            assertThat(fresh.heldCents(KEY)).isEqualTo(parts.get(2).depositCents(0) == 30 ? 110 : 130);
+            assertThat(fresh.changeCount(KEY)).isPresent();
+            fresh.count(slot(parts.get(2)), parts.get(2), 0);
+            assertThat(fresh.heldCents(KEY)).isEqualTo(34);
+            assertThat(fresh.bidCount(KEY)).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void anAbandonedSetHoldsItsDepositUntilALaterWordOverridesIt() {
+        count(setOf(2, 50).members());
+        count(setOf(4, 20).members());
+        count(bidOn(1, 1, 7));
+        assertThat(book.heldCents(KEY)).isEqualTo(50);
+        count(bidOn(1, 5, 7));
+        assertThat(book.heldCents(KEY)).isEqualTo(7);
+    }
+
+    @Test
+    void aCommitThatTheCutMayLeaveOutFreesNothing() {
+        Sealer.SealedSet set = setOf(2, 4);
+        count(bidOn(1, 1, 100));
+        count(set.members());
+        book.hold(slot(set.commit()), set.commit(), 0);
+        assertThat(book.heldCents(KEY)).isEqualTo(100);
+        assertThat(book.changeCount(KEY)).isEmpty();
+        count(set.commit());
+        assertThat(book.heldCents(KEY)).isEqualTo(4);
+        assertThat(book.changeCount(KEY)).isPresent();
+    }
+
+    @Test
+    void underACreditLimitNoDepositIsHeld() {
+        Book limit = new Book(new SlotIndex(1, PagedRows.Overflow.NONE), false, 1, PagedRows.Overflow.NONE);
+        Entries entry = bid(9);
+        assertThat(limit.effect(slot(entry), entry, 0).addedCents()).isZero();
+        limit.count(slot(entry), entry, 0);
+        assertThat(limit.heldCents(KEY)).isZero();
+    }
+
+    /** On the lines from 1 up. */
+    private Sealer.SealedSet setOf(int revision, long... depositCents) {
+        return Batches.SEALER.sealSet(
+                IntStream.range(0, depositCents.length)
+                        .mapToObj(i -> Sealer.Value.bid(
+                                ACCOUNT,
+                                0,
+                                Line.numbered(i + 1),
+                                new Revision(bidOn(1, revision, 0).revision(0)),
+                                Entries.NO_MARK,
+                                Money.ZERO,
+                                new Money(depositCents[i])))
+                        .toList(),
+                random);
     }
 
     @Test

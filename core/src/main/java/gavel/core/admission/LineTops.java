@@ -1,0 +1,86 @@
+package gavel.core.admission;
+
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
+import java.util.Optional;
+
+/** Numbers the {@link Book}'s lines, and packs what it knows of each into three longs. */
+final class LineTops {
+    /** In place of a deposit. */
+    static final long WITHDRAWN = -1;
+
+    /** In place of a number. */
+    static final int NONE = SlotTable.ABSENT;
+
+    /** @param slot its number, as is {@code set}, which is {@link #NONE} for an entry in no set */
+    record Top(long revision, int slot, int set, long deposit) {}
+
+    // The slot's number is split over what a revision and a deposit leave. All numbers are stored plus one.
+    private static final int REVISION = 0;
+    private static final int DEPOSIT = 1;
+    private static final int SET_AND_STAGED = 2;
+    private static final int LOW_BITS = Long.numberOfLeadingZeros(Revision.MOST);
+    private static final int HIGH_BITS = 6;
+
+    private final SlotTable table;
+
+    LineTops(long salt, PagedRows.Overflow overflow) {
+        this.table = new SlotTable(SET_AND_STAGED + 1, salt, overflow);
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    /** The line's number, or {@link #NONE}. */
+    int find(int key, int lot, Line line) {
+        return table.find(new Digest(line.high(), line.low(), key, lot));
+    }
+
+    /** The line's number, which it gets now if it has none. */
+    int add(int key, int lot, Line line) {
+        return table.add(new Digest(line.high(), line.low(), key, lot));
+    }
+
+    Optional<Top> top(int line) {
+        if (line == NONE) {
+            return Optional.empty();
+        }
+        long revision = table.get(line, REVISION);
+        long deposit = table.get(line, DEPOSIT);
+        int slot = (low(deposit, HIGH_BITS) << LOW_BITS | low(revision, LOW_BITS)) - 1;
+        return slot == NONE
+                ? Optional.empty()
+                : Optional.of(new Top(revision >>> LOW_BITS, slot, set(line), deposit >> HIGH_BITS));
+    }
+
+    void setTop(int line, Top top) {
+        table.set(line, REVISION, top.revision() << LOW_BITS | low(top.slot() + 1L, LOW_BITS));
+        table.set(line, DEPOSIT, top.deposit() << HIGH_BITS | (top.slot() + 1L) >> LOW_BITS);
+        setNumbers(line, top.set(), staged(line));
+    }
+
+    /** The greatest member of {@link StagedSets} that would override the top, or {@link #NONE}. */
+    int staged(int line) {
+        return (int) table.get(line, SET_AND_STAGED) - 1;
+    }
+
+    void setStaged(int line, int member) {
+        setNumbers(line, set(line), member);
+    }
+
+    private int set(int line) {
+        return (int) (table.get(line, SET_AND_STAGED) >>> Integer.SIZE) - 1;
+    }
+
+    private void setNumbers(int line, int set, int staged) {
+        table.set(line, SET_AND_STAGED, (set + 1L) << Integer.SIZE | (staged + 1));
+    }
+
+    private static int low(long word, int bits) {
+        return (int) word & ((1 << bits) - 1);
+    }
+}

@@ -1,0 +1,91 @@
+package gavel.core.admission;
+
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
+import java.util.function.IntConsumer;
+
+/**
+ * The members of the {@link Book}'s sets, which wait here for their commits. A set is taken as whole once it has as many
+ * members as a commit names. Only its own key can make that untrue, and the tally then judges the funds all the same.
+ */
+final class StagedSets {
+    /**
+     * @param slot its number, as are {@code line} and {@code set}
+     * @param deposit as the book has it for a line's top
+     */
+    record Member(int set, int line, int slot, long deposit) {}
+
+    // A set's columns. Its waiting members are a chain back from the latest, by their numbers plus one.
+    private static final int LATEST = 0;
+    private static final int ARRIVED = 1;
+    private static final int COMMITTED = 2;
+
+    // A member's columns.
+    private static final int SET_AND_PREVIOUS = 0;
+    private static final int LINE_AND_SLOT = 1;
+    private static final int DEPOSIT = 2;
+    private static final int HELD_CENTS = 3;
+
+    private final SlotTable sets;
+    private final PagedRows members;
+    private int count;
+
+    StagedSets(long salt, PagedRows.Overflow overflow) {
+        this.sets = new SlotTable(COMMITTED + 1, salt, overflow);
+        this.members = new PagedRows(HELD_CENTS + 1, overflow);
+    }
+
+    /** The set's number, which it gets now if it has none. */
+    int set(int key, long revision, long tag) {
+        return sets.add(new Digest(revision, tag, key, 0));
+    }
+
+    long revision(int set) {
+        return sets.slot(set).w0();
+    }
+
+    long tag(int set) {
+        return sets.slot(set).w1();
+    }
+
+    /** Returns its number. */
+    int add(Member member) {
+        members.growTo(count);
+        members.set(count, SET_AND_PREVIOUS, (long) member.set() << Integer.SIZE | sets.get(member.set(), LATEST));
+        members.set(count, LINE_AND_SLOT, (long) member.line() << Integer.SIZE | member.slot());
+        members.set(count, DEPOSIT, member.deposit());
+        sets.set(member.set(), LATEST, count + 1L);
+        sets.set(member.set(), ARRIVED, sets.get(member.set(), ARRIVED) + 1);
+        return count++;
+    }
+
+    Member member(int number) {
+        long lineAndSlot = members.get(number, LINE_AND_SLOT);
+        int set = (int) (members.get(number, SET_AND_PREVIOUS) >>> Integer.SIZE);
+        return new Member(set, (int) (lineAndSlot >>> Integer.SIZE), (int) lineAndSlot, members.get(number, DEPOSIT));
+    }
+
+    /** The largest deposit that waits on a line is noted with the line's greatest waiting member. */
+    long heldCents(int member) {
+        return members.get(member, HELD_CENTS);
+    }
+
+    void hold(int member, long cents) {
+        members.set(member, HELD_CENTS, cents);
+    }
+
+    void commit(int set, int size) {
+        sets.set(set, COMMITTED, Math.max(sets.get(set, COMMITTED), size));
+    }
+
+    /** If the set is whole, gives each member that still waits. */
+    void releaseIfWhole(int set, IntConsumer each) {
+        if (sets.get(set, COMMITTED) > 0 && sets.get(set, ARRIVED) >= sets.get(set, COMMITTED)) {
+            for (int at = (int) sets.get(set, LATEST) - 1; at >= 0; at = (int) members.get(at, SET_AND_PREVIOUS) - 1) {
+                each.accept(at);
+            }
+            sets.set(set, LATEST, 0);
+        }
+    }
+}
