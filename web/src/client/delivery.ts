@@ -10,6 +10,7 @@ const ABOUT_VALIDATOR: Reason[] = ["busy", "no_quorum", "not_ready"];
 /** After these the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited. */
 const FINAL: Reason[] = [
   "unknown_lot",
+  "lot_withdrawn",
   "wrong_shard",
   "bad_signature",
   "bad_proof",

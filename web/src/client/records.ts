@@ -105,6 +105,7 @@ const Reason = choice(
   "key_revoked",
   "account_suspended",
   "no_room",
+  "lot_withdrawn",
 );
 export type Reason = Value<typeof Reason>;
 

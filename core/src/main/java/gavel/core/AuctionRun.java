@@ -93,6 +93,7 @@ final class AuctionRun {
     }
 
     void advance() {
+        lanes.withdraw(auction.withdrawnLots());
         auction.cut(self.shard()).ifPresent(cut -> {
             closing.finish(Reason.CLOSED);
             lanes.cut(cut);

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** The cluster's auctions and the account's admissions as last heard, so that a change can be stored in an outage. Thread-safe. */
 final class Catalogue {
+    private static final Comparator<AuctionInfo> PROGRESS = Comparator.comparing(AuctionInfo::stage)
+            .thenComparingInt(auction -> auction.withdrawnLots().size());
+
     private final Journal journal;
     private final Map<Digest, AuctionInfo> auctions = new HashMap<>();
 
@@ -77,9 +80,9 @@ final class Catalogue {
                 .orElseGet(() -> auction(id));
     }
 
-    /** A stage never goes back, though validators that lag may say so. */
+    /** A stage never goes back, and no withdrawn lot returns, though validators that lag may say so. */
     synchronized void hear(AuctionInfo news) {
-        auctions.merge(news.id(), news, (old, _) -> old.stage().compareTo(news.stage()) < 0 ? news : old);
+        auctions.merge(news.id(), news, (old, _) -> PROGRESS.compare(old, news) < 0 ? news : old);
     }
 
     synchronized void hear(List<AuctionInfo> listed) {

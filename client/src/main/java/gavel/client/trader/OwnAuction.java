@@ -55,7 +55,7 @@ final class OwnAuction {
 
     View view() {
         List<Words> listings = trader.catalogue.lineage(id).stream()
-                .map(listing -> trader.stores.of(listing.id()).words())
+                .map(listing -> trader.stores.of(listing.id()).words().after(listing))
                 .filter(words -> words.auction().equals(id) || !words.isOld())
                 .toList();
         return new View(info(), listings, admission().map(AccountInfo.Admission::key), trader.keys.all());
@@ -208,7 +208,12 @@ final class OwnAuction {
     private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {
         return Funds.of(
                 trader.catalogue.admitted().admissions(),
-                auction -> trader.stores.of(auction).words(),
+                auction -> {
+                    Words words = trader.stores.of(auction).words();
+                    return trader.catalogue.hasPosition(auction)
+                            ? words.after(trader.catalogue.auction(auction))
+                            : words;
+                },
                 wanted,
                 reading.unseen());
     }

@@ -162,6 +162,10 @@ final class Planner {
     }
 
     Optional<String> unlisted(String lot) {
+        if (view.present().isWithdrawn(lot)) {
+            return Optional.of("the exchange has withdrawn " + lot + " from "
+                    + view.auction().name());
+        }
         return setting.terms().lot(lot).isPresent()
                 ? Optional.empty()
                 : Optional.of(view.auction().name() + " has no lot " + lot);

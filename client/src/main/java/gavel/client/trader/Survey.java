@@ -184,7 +184,13 @@ final class Survey {
         }
         Fact.Admitted admitted = catalogue.admitted();
         return admitted.to(auction).isEmpty()
-                || !admitted.admissions().stream().allMatch(it -> catalogue.hasPosition(it.auction()))
+                || !admitted.admissions().stream()
+                        .allMatch(it -> catalogue.hasPosition(it.auction())
+                                && catalogue
+                                                .auction(it.auction())
+                                                .withdrawnLots()
+                                                .size()
+                                        >= it.withdrawnLots().orElse(0))
                 || trader.client.clock().passedNs().orElse(0) >= info.closeNs();
     }
 

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
@@ -103,7 +104,7 @@ final class View {
 
     /**
      * Whether something has left a clean slate since it was given: a revocation, a suspension, or a listing that takes
-     * another key or lacks its lot. A thief may have written any part of that past, a machine with only the new key cannot
+     * another key, lacks its lot or has withdrawn it. A thief may have written any part of that past, a machine with only the new key cannot
      * read it, and no validator takes a change for a lot that is gone. So no plan builds on such a word.
      */
     boolean isVoid(Word word) {
@@ -111,7 +112,9 @@ final class View {
     }
 
     Optional<String> whyVoid(Word word) {
-        if (isBarred(word)) {
+        if (listings.reversed().subList(0, age(word) + 1).stream().anyMatch(it -> it.isWithdrawn(word.id.lot()))) {
+            return Optional.of("the exchange withdrew its lot");
+        } else if (isBarred(word)) {
             return Optional.of("its key was revoked, or the account was suspended");
         } else if (!key.equals(Optional.of(word.entry.key(0)))) {
             return Optional.of("its key has been replaced");
@@ -120,7 +123,21 @@ final class View {
                 && listings.reversed().subList(0, age(word)).stream()
                         .flatMap(later -> later.terms().stream())
                         .anyMatch(terms -> terms.lot(word.id.lot()).isEmpty());
-        return Optional.of("a postponement dropped its lot").filter(_ -> dropped);
+        return Optional.of("a postponement dropped its lot")
+                .filter(_ -> dropped)
+                .or(() -> Optional.of("a postponement changed what its lot delivers")
+                        .filter(_ -> isForOtherGoods(word)));
+    }
+
+    /** An amount for a whole lot is no price for each MWh, and one for an hour is none for a day. */
+    private boolean isForOtherGoods(Word word) {
+        return age(word) > 0
+                && listings.reversed().subList(0, age(word) + 1).stream()
+                                .flatMap(listing -> listing.terms().flatMap(terms -> terms.lot(word.id.lot())).stream())
+                                .map(Listing.Lot::delivery)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     /** Whether a revocation or a suspension has ended it, in its own listing or a later one. */

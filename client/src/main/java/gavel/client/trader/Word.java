@@ -76,9 +76,10 @@ final class Word {
                 && origin().unread().filter(unread -> unread.twins() > 0).isPresent();
     }
 
-    /** Whether a revocation or a suspension has put it out of its listing. */
+    /** Whether a revocation, a suspension or the withdrawal of its lot has put it out of its listing. */
     boolean isVoided() {
-        return !listing.voided().isEmpty() && listing.voided().contains(entry.key(0));
+        return (!listing.voided().isEmpty() && listing.voided().contains(entry.key(0)))
+                || listing.isWithdrawn(id.lot());
     }
 
     /** Whether it is known to be in its listing's cut. */

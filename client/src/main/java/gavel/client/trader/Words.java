@@ -5,6 +5,7 @@ import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -43,6 +44,7 @@ final class Words {
     private final Set<Word> untimed = new LinkedHashSet<>();
     private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
+    private final Set<String> withdrawnLots = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
     private Optional<Fact.Read> lastRead = Optional.empty();
     private int completeAt = -1;
@@ -70,6 +72,20 @@ final class Words {
 
     Set<VerifyingKey> voided() {
         return voided;
+    }
+
+    boolean isWithdrawn(String lot) {
+        return withdrawnLots.contains(lot);
+    }
+
+    /** Takes note of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
+    Words after(AuctionInfo info) {
+        if (terms.isPresent() && info.withdrawnLots().size() > withdrawnLots.size()) {
+            List<Listing.Lot> lots = terms.get().listing().lots();
+            info.withdrawnLots().forEach(lot -> withdrawnLots.add(lots.get(lot).name()));
+            changed.addAll(heldCents.keySet());
+        }
+        return this;
     }
 
     /** The latest read of a quorum. */

@@ -203,6 +203,10 @@ public final class Admission {
         if (entry.lot(0) >= auction.get().listing().lots().size()) {
             return Optional.of(Reason.UNKNOWN_LOT);
         }
+        // A set's member is taken, since its refusal would cost the trader the rest of the set.
+        if (auction.get().isWithdrawn(entry.lot(0)) && !entry.isMember(0) && !entry.isCommit(0)) {
+            return Optional.of(Reason.LOT_WITHDRAWN);
+        }
         if (auction.get().hasLines() && !entry.isAdmissible()) {
             return Optional.of(Reason.OUTDATED_ENTRY);
         }

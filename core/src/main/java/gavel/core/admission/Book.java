@@ -14,6 +14,7 @@ import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -69,6 +70,8 @@ public final class Book implements DepositCounter {
 
     private final BitSet tookBackABid = new BitSet();
     private final BitSet doubtedCommits = new BitSet();
+
+    private final BitSet withdrawnLots = new BitSet();
 
     /**
      * @param holdsDeposits false under a credit limit, where the tally ignores them
@@ -132,6 +135,21 @@ public final class Book implements DepositCounter {
     @Override
     public void hold(Digest slot, Entries entries, int index) {
         enter(slot, entries, index, false);
+    }
+
+    /** From now on the lines of these lots hold nothing. They include all that it was given before. */
+    public void withdraw(List<Integer> lots) {
+        if (lots.size() == withdrawnLots.cardinality()) {
+            return;
+        }
+        BitSet all = new BitSet();
+        lots.forEach(all::set);
+        for (int line = 0; line < lines.size(); line++) {
+            if (all.get(lines.lot(line))) {
+                keys.add(lines.key(line), Sum.HELD_CENTS, -heldCents(line));
+            }
+        }
+        withdrawnLots.or(all);
     }
 
     private void enter(Digest slot, Entries entries, int index, boolean isCertain) {
@@ -238,7 +256,7 @@ public final class Book implements DepositCounter {
     }
 
     private long heldCents(int line) {
-        if (line == NONE) {
+        if (line == NONE || withdrawnLots.get(lines.lot(line))) {
             return 0;
         }
         long undecidedCents =

@@ -31,6 +31,14 @@ final class LineTops {
         this.table = new SlotTable(SET_AND_STAGED + 1, salt, overflow);
     }
 
+    int key(int line) {
+        return (int) table.slot(line).w2();
+    }
+
+    int lot(int line) {
+        return (int) table.slot(line).w3();
+    }
+
     int size() {
         return table.size();
     }

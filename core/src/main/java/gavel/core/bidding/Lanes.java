@@ -79,6 +79,7 @@ public final class Lanes {
 
     private final Allotment allotment;
 
+    private final Book book;
     private final BookBarrier barrier;
     private final Deposits deposits;
     private final Vouchers vouchers;
@@ -120,7 +121,7 @@ public final class Lanes {
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
         this.slots = new SlotIndex(salt, self.heapSpace());
-        Book book = new Book(slots, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
+        this.book = new Book(slots, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
         DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
         this.allotment =
                 new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));
@@ -250,6 +251,11 @@ public final class Lanes {
             case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
             case LaneMessage.Fetch _ -> throw new IllegalArgumentException("the store answers a fetch");
         }
+    }
+
+    /** Frees the deposits on the lots that the exchange has withdrawn. */
+    public void withdraw(List<Integer> lots) {
+        book.withdraw(lots);
     }
 
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */

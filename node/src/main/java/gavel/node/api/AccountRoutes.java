@@ -11,6 +11,7 @@ import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -137,7 +138,10 @@ final class AccountRoutes {
             Bidders bidders = auction.bidders();
             if (number < bidders.count() && !bidders.keys(number).suspended()) {
                 admissions.add(new AccountInfo.Admission(
-                        auction.id(), bidders.keys(number).key(), new Money(bidders.fundsCents(number))));
+                        auction.id(),
+                        bidders.keys(number).key(),
+                        Ended.unlessEmpty(auction.withdrawnLots()).map(List::size),
+                        new Money(bidders.fundsCents(number))));
             }
         }
         return admissions;

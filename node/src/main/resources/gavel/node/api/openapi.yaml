@@ -635,6 +635,7 @@ components:
       properties:
         auction: {$ref: "#/components/schemas/Digest"}
         key: {$ref: "#/components/schemas/VerifyingKey"}
+        withdrawnLots: {type: integer}
         funds: {$ref: "#/components/schemas/Money"}
     AccountProof.Challenge:
       type: object
@@ -1536,7 +1537,7 @@ components:
         index: {type: integer}
     Reason:
       type: string
-      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken, outdated_entry, old_auction, key_revoked, account_suspended, no_room]
+      enum: [unknown_auction, unknown_lot, unknown_account, wrong_shard, bad_signature, bad_proof, insufficient_funds, too_many_bids, closed, cancelled, busy, no_quorum, not_ready, overtaken, outdated_entry, old_auction, key_revoked, account_suspended, no_room, lot_withdrawn]
     ReceiptHeader:
       type: object
       required: [auction, shard, lane, number, first, count, root, previous]

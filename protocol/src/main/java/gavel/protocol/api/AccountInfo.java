@@ -2,14 +2,20 @@ package gavel.protocol.api;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
 /** An account's balance, and the unsettled auctions that it may bid in. */
 public record AccountInfo(Balance balance, List<Admission> admissions) {
-    /** The account's key and funds in one auction, which differ from its present ones after a key change or payout. */
-    public record Admission(Digest auction, VerifyingKey key, Money funds) {}
+    /**
+     * The account's key and funds in one auction, which differ from its present ones after a key change or payout.
+     *
+     * @param withdrawnLots how many the exchange has taken out, if any. It tells a client when to read the auction again
+     */
+    public record Admission(
+            Digest auction, VerifyingKey key, @Added Optional<Integer> withdrawnLots, Money funds) {}
 
     public Optional<Admission> admission(Digest auction) {
         return admissions.stream()

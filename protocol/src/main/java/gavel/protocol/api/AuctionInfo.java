@@ -28,9 +28,11 @@ public record AuctionInfo(
 
     /** Whether the exchange has taken out the lot at this position in the listing. */
     public boolean isWithdrawn(int lot) {
-        return withdrawn
-                .filter(some -> Collections.binarySearch(some, lot) >= 0)
-                .isPresent();
+        return Collections.binarySearch(withdrawnLots(), lot) >= 0;
+    }
+
+    public List<Integer> withdrawnLots() {
+        return withdrawn.orElse(List.of());
     }
 
     public boolean hasEnded() {

@@ -35,6 +35,8 @@ public final class Auction {
     /** It is replaced and never changed, since the tally reads it on other threads. */
     private volatile BitSet withdrawn = new BitSet();
 
+    private volatile List<Integer> withdrawnLots = List.of();
+
     private @Nullable CloseEntry closeEntry;
     private @Nullable Unlock unlock;
     private @Nullable Settlement settlement;
@@ -139,13 +141,14 @@ public final class Auction {
 
     /** Those lots, in rising order. */
     public List<Integer> withdrawnLots() {
-        return withdrawn.stream().boxed().toList();
+        return withdrawnLots;
     }
 
     void withdraw(List<Integer> lots) {
         BitSet all = (BitSet) withdrawn.clone();
         lots.forEach(all::set);
         withdrawn = all;
+        withdrawnLots = all.stream().boxed().toList();
     }
 
     int number() {

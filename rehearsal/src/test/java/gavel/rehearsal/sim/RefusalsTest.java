@@ -297,6 +297,23 @@ class RefusalsTest implements Machine.Operator {
     }
 
     @Test
+    void aWithdrawnLotTakesNoBidAndHoldsNoDepositThoughAValidatorThatLagsTookOne() {
+        Entries earlier = bid(day, anna, FUNDS / 2);
+        assertThat(send(1, day, earlier)).isEqualTo("receipt");
+        Network.Obstacle obstacle = withhold(LogMessage.class);
+
+        order(new Instruction.WithdrawLots(day.auction(), List.of(0)));
+
+        Entries later = bid(day, anna, FUNDS / 2);
+        assertThat(send(LAST, day, later)).isEqualTo("receipt");
+        assertThat(send(2, day, bid(day, anna, 0))).isEqualTo("lot_withdrawn");
+        obstacle.remove();
+        Sealer next = list("next", 90);
+        assertThat(send(2, next, bid(next, anna, FUNDS))).isEqualTo("receipt");
+        assertThat(statuses(earlier, later)).containsExactly(Status.LOT_WITHDRAWN, Status.LOT_WITHDRAWN);
+    }
+
+    @Test
     void aSuspensionIsFinalForTheAuctionsThatItReached() {
         Entries earlier = value(Line.FIRST, now(), 90);
         assertThat(send(1, day, earlier)).isEqualTo("receipt");

@@ -1,0 +1,124 @@
+package gavel.cli.exchange;
+
+import gavel.cli.Exit;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Futures;
+import gavel.client.sheet.Mistakes;
+import gavel.client.sheet.Texts;
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.market.Product;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "withdraw-lots",
+        description =
+                "Take lots out of an auction before its close, for good. Their bids are void, and all others stand.",
+        footer = "  gavel exchange withdraw-lots 2027-03-01 --border 'DE>FR'")
+final class WithdrawLotsCommand extends UrgentAction {
+    record Withdrawn(boolean changed, Digest auction, List<String> lots) {}
+
+    @Parameters(
+            index = "0",
+            paramLabel = "AUCTION",
+            description = "Its id, or its name if that has had only one listing.")
+    private String auction;
+
+    @Parameters(index = "1..*", paramLabel = "LOT", description = "As 'gavel auction lots' names it.")
+    private List<String> lots = new ArrayList<>();
+
+    @Option(names = "--border", paramLabel = "NAME", description = "Every lot on this border. It may be repeated.")
+    private List<String> borders = new ArrayList<>();
+
+    @Override
+    protected Exit run(Client client) {
+        if (lots.isEmpty() && borders.isEmpty()) {
+            throw new IllegalArgumentException("name the lots to withdraw, or give --border");
+        }
+        Digest id = auction.matches("[0-9a-f]{64}") ? Digest.fromHex(auction) : onlyListing(client);
+        Listing listing = Futures.await(client.reader().listing(id));
+        SortedSet<Integer> positions = new TreeSet<>(find(listing, "lot", lots, lot -> Optional.of(lot.name())));
+        positions.addAll(find(listing, "border", borders, lot -> lot.product().flatMap(Product::border)));
+        boolean changed = changed(decided(
+                client.cluster(),
+                client.exchange(key()).withdrawLots(id, positions),
+                holders -> "no quorum has logged the order yet. "
+                        + prospects(
+                                client.cluster(),
+                                holders,
+                                "the lots will be withdrawn",
+                                "The lots may be withdrawn, but they may still be sold")));
+        List<String> names =
+                positions.stream().map(lot -> listing.lots().get(lot).name()).toList();
+        print(
+                new Withdrawn(changed, id, names),
+                out -> out.printf(
+                        changed
+                                ? "Withdrew %s from %s. Their bids are void, and all others stand.%n"
+                                : "%s had been withdrawn from %s already.%n",
+                        Words.count(names.size(), "lot"),
+                        listing.name()));
+        return Exit.OK;
+    }
+
+    /** A command's words name one listing for ever, so that no repeat can hit the auction that took its place. */
+    private Digest onlyListing(Client client) {
+        List<AuctionInfo> named;
+        try {
+            named = Futures.await(client.reader().auctions()).stream()
+                    .filter(one -> one.name().equals(auction))
+                    .toList();
+        } catch (ClusterException e) {
+            throw new ClusterException(
+                    false,
+                    e.getMessage() + ". To withdraw lots all the same, give the auction's id in place of its name");
+        }
+        if (named.isEmpty()) {
+            throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
+        }
+        if (named.size() > 1) {
+            throw new IllegalArgumentException(
+                    ("nothing was withdrawn: this name has been listed more than once, so this command could be a repeat."
+                                    + " For the latest, with its close at %s, give its id in place of its name: %s")
+                            .formatted(
+                                    Words.time(named.getLast().closeNs()),
+                                    named.getLast().id()));
+        }
+        return named.getFirst().id();
+    }
+
+    /** The positions of the lots that have one of these names. Each name must have some. */
+    private static List<Integer> find(
+            Listing listing, String kind, List<String> names, Function<Listing.Lot, Optional<String>> nameOf) {
+        Map<String, List<Integer>> positions = new HashMap<>();
+        for (int lot = 0; lot < listing.lots().size(); lot++) {
+            Optional<String> name = nameOf.apply(listing.lots().get(lot));
+            if (name.isPresent()) {
+                positions.computeIfAbsent(name.get(), _ -> new ArrayList<>()).add(lot);
+            }
+        }
+        List<String> meant = names.stream().map(Texts::visible).toList();
+        Mistakes.throwIfAny(
+                "nothing was withdrawn",
+                meant.stream()
+                        .filter(name -> !positions.containsKey(name))
+                        .map(name -> "%s has no %s %s".formatted(listing.name(), kind, Texts.quote(name)))
+                        .toList());
+        return meant.stream()
+                .flatMap(name -> positions.getOrDefault(name, List.of()).stream())
+                .toList();
+    }
+}
