@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -59,6 +60,27 @@ public final class TableOptions {
     /** A slot in full, or at a terminal enough of it to name it by. */
     public String slot(Digest slot) {
         return isText() ? slot.toString().substring(0, SHOWN_SLOT_DIGITS) : slot.toString();
+    }
+
+    /** A table that may not fit in memory can only be CSV, so it needs a file or all of standard output. */
+    public void requireRoomForLongTable(Action action) {
+        if (file == null && (!csv || action.json())) {
+            throw new IllegalArgumentException(
+                    "give --out FILE, or --csv without --json: this table can have millions of rows");
+        }
+    }
+
+    /** Writes such a table from its parts, which are CSV. A file appears whole or not at all. */
+    public void writeLong(Action action, Stream<String> parts) {
+        if (file == null) {
+            parts.forEachOrdered(action.out()::print);
+        } else {
+            DurableFiles.writeSecret(
+                    file,
+                    Stream.concat(Stream.of(BYTE_ORDER_MARK), parts)
+                            .map(part -> part.getBytes(StandardCharsets.UTF_8))
+                            .iterator());
+        }
     }
 
     /** Prints {@code value} under --json. The summary is for people, so it stays out of CSV. */

@@ -1,11 +1,15 @@
 package gavel.cli;
 
 import gavel.client.Times;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.MarketRules;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Counts, sums and times as people read them. */
@@ -24,6 +28,21 @@ public final class Words {
         return amounts.map(amount -> BigDecimal.valueOf(amount.cents(), 2))
                 .reduce(BigDecimal.valueOf(0, 2), BigDecimal::add)
                 .toPlainString();
+    }
+
+    /** What a listing offers and on which rules, unless it is a plain one. */
+    public static Optional<String> market(Listing listing) {
+        long offeredMw =
+                listing.lots().stream().mapToLong(Listing.Lot::offeredMw).sum();
+        MarketRules rules = listing.market();
+        if (offeredMw == 0 && rules.equals(MarketRules.DEFAULT)) {
+            return Optional.empty();
+        }
+        return Optional.of("%sTies: %s. Collateral: %s."
+                .formatted(
+                        offeredMw == 0 ? "" : "It lists " + offeredMw + " MW, at prices for each MWh. ",
+                        rules.ties().name().toLowerCase(Locale.ROOT),
+                        rules.collateral().name().toLowerCase(Locale.ROOT)));
     }
 
     /** To the second, in this machine's zone, with its offset. */

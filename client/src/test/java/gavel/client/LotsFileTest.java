@@ -23,7 +23,7 @@ class LotsFileTest {
                 Optional.of("DE>FR"),
                 Optional.of("10YFR-RTE------C"));
         assertThat(read(
-                        "lot;reserve (EUR/MWh);Quantity (MW);minutes;delivery_start;border;eic",
+                        "lot;reserve (EUR/MWh);Quantity (MW);minutes;Delivery Start;border;eic",
                         "a;0,50;640;15;2027-07-01 13:00 Europe/Berlin;DE>FR;10yfr-rte------c"))
                 .isEqualTo(new Imports.Offered(Listing.Lot.named("a").with(product), new Money(50)));
     }

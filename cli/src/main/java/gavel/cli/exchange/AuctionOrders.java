@@ -13,6 +13,9 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Ties;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -40,7 +43,10 @@ final class AuctionOrders {
 
         @Parameters(
                 paramLabel = "FILE",
-                description = "CSV or xlsx, with columns lot and reserve, and optionally deposit, lowest and highest.")
+                description = {
+                    "CSV or xlsx, with columns lot and reserve, and optionally deposit, lowest and highest.",
+                    "A lot with a quantity is sold by the MW. It may have minutes, delivery_start, border and eic."
+                })
         private Path file;
 
         @Option(names = "--name", required = true, paramLabel = "NAME", description = "The auction's name.")
@@ -52,6 +58,22 @@ final class AuctionOrders {
                 paramLabel = "TIME",
                 description = "Such as '2027-03-01 11:00 Europe/Berlin', 2027-03-01T11:00+01:00, or +10m from now.")
         private String close;
+
+        @Option(
+                names = "--ties",
+                paramLabel = "RULE",
+                description =
+                        "How bids at a divisible lot's price share what is left: earliest (the default) or equal.")
+        private Optional<Ties> ties = Optional.empty();
+
+        @Option(
+                names = "--collateral",
+                paramLabel = "KIND",
+                description = "What covers a bid: its deposit (the default), or the account's funds as a limit.")
+        private Optional<Collateral> collateral = Optional.empty();
+
+        /** The rules where the options say nothing. */
+        abstract MarketRules usualRules(Client client, String name);
 
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing);
@@ -92,9 +114,12 @@ final class AuctionOrders {
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
             close = closeAt.toString();
+            MarketRules usual = usualRules(client, name);
             Listing listing = new Listing(
                     name,
                     Times.toNs(closeAt),
+                    new MarketRules(
+                            ties.orElse(usual.ties()), collateral.orElse(usual.collateral()), usual.disclosure()),
                     lots.stream().map(Imports.Offered::lot).toList());
             if (!closeAt.isAfter(now)) {
                 throw refusal(
@@ -118,6 +143,7 @@ final class AuctionOrders {
                             Words.count(lots.size(), "lot"),
                             Words.time(listing.closeNs()),
                             id));
+            Words.market(listing).ifPresent(this::note);
             nameValidatorsWithoutIt(client);
             return Exit.OK;
         }
@@ -135,6 +161,11 @@ final class AuctionOrders {
         }
 
         @Override
+        MarketRules usualRules(Client client, String name) {
+            return MarketRules.DEFAULT;
+        }
+
+        @Override
         void makeWay(Client client, Listing listing) {}
 
         @Override
@@ -145,7 +176,10 @@ final class AuctionOrders {
 
     @Command(
             name = "postpone",
-            description = "Cancel an auction and list it again with a new close. Traders then run 'gavel bid again'.",
+            description = {
+                "Cancel an auction and list it again with a new close. Traders then run 'gavel bid again'.",
+                "It keeps its rules for ties and collateral, unless you give others."
+            },
             footer = "  gavel exchange postpone lots.xlsx --name 2027-03-01 --close 2027-03-01T13:00+01:00 "
                     + "--reason 'Grid fault'")
     static final class Postpone extends Offering {
@@ -163,6 +197,13 @@ final class AuctionOrders {
                 description =
                         "The id of the auction to postpone. It is needed unless the name has had only one listing.")
         private @Nullable String meant;
+
+        /** A forgotten option must not change the market under traders who place their bids again. */
+        @Override
+        MarketRules usualRules(Client client, String name) {
+            Digest latest = Futures.await(client.reader().auction(name)).id();
+            return Futures.await(client.reader().listing(latest)).market();
+        }
 
         @Override
         void makeWay(Client client, Listing listing) {

@@ -8,14 +8,14 @@ import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.LotRows;
+import gavel.client.WholeDay;
 import gavel.client.sheet.Report;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Payout;
-import gavel.protocol.tally.Offer;
-import gavel.protocol.tally.Result;
 import gavel.wire.Digest;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -140,7 +141,7 @@ final class Books {
 
     @Command(
             name = "settlement",
-            description = "Show or export what each winner was charged. The charges sum to the results' prices.",
+            description = "Show or export what each winner was charged.",
             footer = "  gavel exchange settlement --auction 2027-03-01 --out settlement.csv")
     static final class Settlement extends ClusterAction {
         record Charge(String account, int lots, Money charged) {
@@ -161,12 +162,10 @@ final class Books {
         protected Exit run(Client client) {
             AuctionInfo auction = which.closed(client);
             Futures.await(client.reader().end(auction.id()));
-            Result result = Futures.await(client.reader().result(auction.id())).result();
             Map<String, Charge> byAccount = new TreeMap<>();
-            for (Offer sale :
-                    result.lots().stream().flatMap(lot -> lot.winner().stream()).toList()) {
-                byAccount.merge(sale.account(), new Charge(sale.account(), 1, sale.amount()), Charge::plus);
-            }
+            sales(new WholeDay(client, auction.id()))
+                    .forEachOrdered(lot -> lot.forEach((account, charged) ->
+                            byAccount.merge(account, new Charge(account, 1, charged), Charge::plus)));
             List<Charge> charges = List.copyOf(byAccount.values());
             String total = Words.sum(charges.stream().map(Charge::charged));
             Report<Charge> report = new Report<Charge>()
@@ -181,6 +180,15 @@ final class Books {
                     "%s is settled: %s charged to %s."
                             .formatted(auction.name(), total, Words.count(charges.size(), "account")));
             return Exit.OK;
+        }
+
+        /** For each lot, what its winners pay. Only the rows name those of a divisible lot. */
+        private static Stream<Map<String, Money>> sales(WholeDay day) {
+            return day.listing().hasDivisibleLots()
+                    ? day.eachLot(LotRows::chargesByWinner)
+                    : day.result().lots().stream()
+                            .flatMap(lot -> lot.winner().stream())
+                            .map(sale -> Map.of(sale.account(), sale.amount()));
         }
     }
 }

@@ -29,8 +29,10 @@ import picocli.CommandLine.Parameters;
             AuctionOrders.ListLots.class,
             AuctionOrders.Cancel.class,
             AuctionOrders.Postpone.class,
+            WithdrawLotsCommand.class,
             Ready.class,
             Books.Settlement.class,
+            RowsCommand.class,
             HandOverCommand.class,
             RecallCommand.class,
         })

@@ -3,6 +3,7 @@ package gavel.cli.trade;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
+import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -13,6 +14,8 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Product;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.ProvedLot;
@@ -22,8 +25,13 @@ import gavel.protocol.tally.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +57,10 @@ public final class AuctionCommand {
         return auction.closeNs() > clockNs
                 ? "open for " + Words.span(Duration.ofNanos(auction.closeNs() - clockNs))
                 : "past its close, and still sealed";
+    }
+
+    private static Optional<Integer> offeredMw(Listing.Lot lot) {
+        return lot.product().flatMap(Product::quantity);
     }
 
     @Command(
@@ -87,10 +99,10 @@ public final class AuctionCommand {
 
     @Command(
             name = "lots",
-            description = "List an auction's lots, with their deposits and price ranges.",
+            description = "List an auction's lots, with their megawatts, deposits and price ranges.",
             footer = "  gavel auction lots --out lots.csv")
     static final class Lots extends ClusterAction {
-        record Catalogue(AuctionInfo auction, long clockNs, List<Listing.Lot> lots) {}
+        record Catalogue(AuctionInfo auction, long clockNs, MarketRules rules, List<Listing.Lot> lots) {}
 
         @Mixin
         private AuctionOption which;
@@ -101,25 +113,34 @@ public final class AuctionCommand {
         @Override
         protected Exit run(Client client) {
             AuctionInfo auction = which.current(client);
-            List<Listing.Lot> lots =
-                    Futures.await(client.reader().listing(auction.id())).lots();
+            Listing listing = Futures.await(client.reader().listing(auction.id()));
+            List<Listing.Lot> lots = listing.lots();
             long clockNs = Futures.await(client.reader().clockNs());
             Report<Listing.Lot> report = new Report<Listing.Lot>()
                     .column("lot", Listing.Lot::name)
                     .column("deposit", Listing.Lot::deposit)
                     .column("lowest", Listing.Lot::lowest)
                     .column("highest", lot -> Optional.of(lot.highest()).filter(most -> !most.equals(Money.MAX)));
+            if (LotColumns.apply(listing)) {
+                LotColumns.add(report.column("offered_mw", AuctionCommand::offeredMw), lot -> lot);
+            }
+            if (auction.withdrawn().isPresent()) {
+                Set<Listing.Lot> withdrawn =
+                        auction.withdrawnLots().stream().map(lots::get).collect(Collectors.toSet());
+                report.column("withdrawn", lot -> withdrawn.contains(lot) ? "yes" : "no");
+            }
             table.print(
                     this,
-                    new Catalogue(auction, clockNs, lots),
+                    new Catalogue(auction, clockNs, listing.market(), lots),
                     report,
                     lots,
-                    "%s: %s, close at %s, %s."
+                    "%s: %s, close at %s, %s.%s"
                             .formatted(
                                     auction.name(),
                                     Words.count(lots.size(), "lot"),
                                     Words.time(auction.closeNs()),
-                                    state(auction, clockNs)));
+                                    state(auction, clockNs),
+                                    Words.market(listing).map(" "::concat).orElse("")));
             return Exit.OK;
         }
     }
@@ -143,30 +164,53 @@ public final class AuctionCommand {
             AuctionInfo auction =
                     wait ? client.reader().end(which.awaited(client).id()).join() : which.closed(client);
             Result result = Futures.await(client.reader().result(auction.id())).result();
-            List<Offer> sales =
-                    result.lots().stream().flatMap(lot -> lot.winner().stream()).toList();
+            Listing listing = Futures.await(client.reader().listing(auction.id()));
+            Map<String, Listing.Lot> listed =
+                    listing.lots().stream().collect(Collectors.toMap(Listing.Lot::name, lot -> lot));
+            Function<LotResult, Listing.Lot> terms = lot -> Objects.requireNonNull(listed.get(lot.lot()));
             Report<LotResult> report = new Report<LotResult>()
                     .column("lot", LotResult::lot)
-                    .column("outcome", lot -> lot.winner().isPresent() ? "sold" : "unsold")
+                    .column("outcome", Results::outcome)
                     .column("account", lot -> lot.winner().map(Offer::account))
-                    .column("price", lot -> lot.winner().map(Offer::amount))
+                    .column("price", LotResult::price)
                     .column("reserve", LotResult::reserve)
                     .column("rows", LotResult::rows);
+            if (listing.hasDivisibleLots()) {
+                report.column("offered_mw", terms.andThen(AuctionCommand::offeredMw))
+                        .column("asked_mw", lot -> lot.cleared().map(LotResult.Cleared::askedMw))
+                        .column("sold_mw", lot -> lot.cleared().map(LotResult.Cleared::soldMw));
+            }
             if (!table.isText()) {
+                if (LotColumns.apply(listing)) {
+                    LotColumns.add(report, terms);
+                }
                 report.column("slot", lot -> lot.winner().map(Offer::slot)).exportOf(auction.id());
             }
-            table.print(
-                    this,
-                    result,
-                    report,
-                    result.lots(),
-                    "%s: %d of %s sold, for %s in all."
-                            .formatted(
-                                    auction.name(),
-                                    sales.size(),
-                                    Words.count(result.lots().size(), "lot"),
-                                    Words.sum(sales.stream().map(Offer::amount))));
+            table.print(this, result, report, result.lots(), summary(listing, result.lots()));
             return Exit.OK;
+        }
+
+        private static String outcome(LotResult lot) {
+            if (lot.isWithdrawn()) {
+                return "withdrawn";
+            }
+            return lot.price().isPresent() ? "sold" : "unsold";
+        }
+
+        /** Each account's charge for megawatts is rounded, so their sum does not follow from the result. */
+        private static String summary(Listing listing, List<LotResult> lots) {
+            List<Money> prices =
+                    lots.stream().flatMap(lot -> lot.price().stream()).toList();
+            long soldMw = lots.stream()
+                    .flatMap(lot -> lot.cleared().stream())
+                    .mapToLong(LotResult.Cleared::soldMw)
+                    .sum();
+            return "%s: %d of %s sold, %s in all."
+                    .formatted(
+                            listing.name(),
+                            prices.size(),
+                            Words.count(lots.size(), "lot"),
+                            listing.hasDivisibleLots() ? soldMw + " MW" : "for " + Words.sum(prices.stream()));
         }
     }
 
@@ -201,8 +245,12 @@ public final class AuctionCommand {
                     .column("account", RevealedRow::account)
                     .column("amount", RevealedRow::amount)
                     .column("deposit", RevealedRow::deposit)
-                    .column("status", RevealedRow::status)
-                    .column("stamp", row -> Words.stamp(row.rank().stampNs()))
+                    .column("status", RevealedRow::status);
+            if (proved.result().cleared().isPresent()) {
+                report.column("quantity", row -> row.megawatts().map(RevealedRow.Megawatts::quantity))
+                        .column("filled", row -> row.megawatts().map(RevealedRow.Megawatts::filled));
+            }
+            report.column("stamp", row -> Words.stamp(row.rank().stampNs()))
                     .column("slot", row -> table.slot(row.slot()));
             if (!table.isText()) {
                 report.column("order", RevealedRow::rank)
@@ -214,9 +262,19 @@ public final class AuctionCommand {
                     rows,
                     report,
                     rows,
-                    "%s of %s: %s.".formatted(lot, auction.name(), Words.count(rows.size(), "row")));
+                    "%s of %s: %s.%s"
+                            .formatted(
+                                    lot, auction.name(), Words.count(rows.size(), "row"), clearing(proved.result())));
             proved.result().winner().ifPresent(winner -> explainTie(winner, rows));
             return Exit.OK;
+        }
+
+        private static String clearing(LotResult lot) {
+            return lot.cleared()
+                    .flatMap(it -> it.price()
+                            .map(price -> " %d MW were asked for, and %d sold at %s for each MWh."
+                                    .formatted(it.askedMw(), it.soldMw(), price)))
+                    .orElse("");
         }
 
         /** Each row has its own entry's stamp, so the table alone could show that an earlier equal bid should have won. */

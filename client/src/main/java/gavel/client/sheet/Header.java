@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * The first row of a file that names the required columns.
  *
- * @param headings in lower case, and without a unit that is euros or a quantity's MW
+ * @param headings in lower case, with _ between two words, and without a unit that is euros or a quantity's MW
  */
 record Header(Grid grid, Grid.Line line, List<String> headings) {
     private static final int MAX_TITLE_ROWS = 100;
@@ -20,6 +20,8 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
 
     private static final Pattern UNIT = Pattern.compile("( ?[(\\[]" + Decimals.EUROS + "[)\\]]|,? " + Decimals.EUROS
             + "|(?<=^quantity)( ?[(\\[]mw[)\\]]|[,_]? ?(in )?mw))$");
+
+    private static final Pattern TWO_WORDS = Pattern.compile("[a-z]+ [a-z]+");
 
     /** Throws unless exactly one of the ways to see the file has a header. */
     static Header find(List<Grid> grids, List<String> required) {
@@ -115,6 +117,8 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
     }
 
     private static String heading(Grid.Cell cell) {
-        return UNIT.matcher(Texts.visible(cell.text()).toLowerCase(Locale.ROOT)).replaceFirst("");
+        String words = UNIT.matcher(Texts.visible(cell.text()).toLowerCase(Locale.ROOT))
+                .replaceFirst("");
+        return TWO_WORDS.matcher(words).matches() ? words.replace(' ', '_') : words;
     }
 }

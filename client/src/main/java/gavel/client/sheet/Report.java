@@ -36,7 +36,12 @@ public final class Report<T> {
     }
 
     public String csv(List<T> values) {
-        StringBuilder out = new StringBuilder(CSV.format(headings.toArray())).append('\n');
+        return CSV.format(headings.toArray()) + '\n' + csvRows(values);
+    }
+
+    /** The same without the header, for a table that is written in parts. */
+    public String csvRows(List<T> values) {
+        StringBuilder out = new StringBuilder();
         for (T value : values) {
             out.append(CSV.format(row(value).stream().map(Texts::defuse).toArray()))
                     .append('\n');

@@ -1,6 +1,7 @@
 package gavel.protocol.file;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -13,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 
 /** Writes that a crash leaves either whole or undone. Each makes the folders that it needs. */
@@ -21,17 +24,22 @@ public final class DurableFiles {
 
     /** Writes a file that anyone may read, replacing any that is there. */
     public static void write(Path file, byte[] content) {
-        put(file, content, "rw-r--r--", true);
+        put(file, List.of(content).iterator(), "rw-r--r--", true);
     }
 
     /** Writes a file that only its owner may read, replacing any that is there. */
     public static void writeSecret(Path file, byte[] content) {
-        put(file, content, "rw-------", true);
+        writeSecret(file, List.of(content).iterator());
+    }
+
+    /** The same for content that is made as it is written. */
+    public static void writeSecret(Path file, Iterator<byte[]> parts) {
+        put(file, parts, "rw-------", true);
     }
 
     /** Like {@link #writeSecret}, but fails if the file exists: a key that is written over is lost for good. */
     public static void createSecret(Path file, byte[] content) {
-        put(file, content, "rw-------", false);
+        put(file, List.of(content).iterator(), "rw-------", false);
     }
 
     /** Makes a file's content durable. Windows does that only for a file that is open for writing. */
@@ -89,14 +97,18 @@ public final class DurableFiles {
         Files.deleteIfExists(draft);
     }
 
-    private static void put(Path name, byte[] content, String permissions, boolean replace) {
+    private static void put(Path name, Iterator<byte[]> parts, String permissions, boolean replace) {
         try {
             Path file = replace ? replaced(name) : name;
             Path folder = parent(file);
             createFolder(folder);
             Path draft = Drafts.create(folder);
             try {
-                Files.write(draft, content);
+                try (OutputStream out = Files.newOutputStream(draft)) {
+                    while (parts.hasNext()) {
+                        out.write(parts.next());
+                    }
+                }
                 var view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
                 if (view != null) {
                     view.setPermissions(PosixFilePermissions.fromString(permissions));

@@ -1,0 +1,89 @@
+package gavel.cli.exchange;
+
+import gavel.cli.AuctionOption;
+import gavel.cli.ClusterAction;
+import gavel.cli.Exit;
+import gavel.cli.LotColumns;
+import gavel.cli.TableOptions;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.LotRows;
+import gavel.client.WholeDay;
+import gavel.client.sheet.Report;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.RevealedRow;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import me.tongfei.progressbar.ProgressBar;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "rows",
+        description = "Export every lot's verified rows as CSV, with what each won and what it is charged.",
+        footer = "  gavel exchange rows --auction 2027-03-01 --out rows.csv")
+final class RowsCommand extends ClusterAction {
+    record Exported(Digest auction, int lots, long rows) {}
+
+    private record Line(LotRows of, RevealedRow row, Money charged) {}
+
+    @Mixin
+    private AuctionOption which;
+
+    @Mixin
+    private TableOptions table;
+
+    @Override
+    protected Exit run(Client client) {
+        table.requireRoomForLongTable(this);
+        AuctionInfo auction = which.closed(client);
+        WholeDay day = new WholeDay(client, auction.id());
+        Report<Line> report = columns().exportOf(auction.id());
+        Exported exported = new Exported(
+                auction.id(),
+                auction.lots(),
+                day.result().lots().stream().mapToLong(LotResult::rows).sum());
+        try (ProgressBar bar = progress("Verifying rows", exported.rows())) {
+            table.writeLong(this, Stream.concat(Stream.of(report.csv(List.of())), day.eachLot(lot -> {
+                bar.stepBy(lot.rows().size());
+                return report.csvRows(lines(lot));
+            })));
+        }
+        print(
+                exported,
+                _ -> note("%s: wrote %s of %s."
+                        .formatted(
+                                auction.name(),
+                                Words.count(exported.rows(), "row"),
+                                Words.count(exported.lots(), "lot"))));
+        return Exit.OK;
+    }
+
+    private static List<Line> lines(LotRows lot) {
+        List<Money> charges = lot.charges();
+        return IntStream.range(0, charges.size())
+                .mapToObj(i -> new Line(lot, lot.rows().get(i), charges.get(i)))
+                .toList();
+    }
+
+    private static Report<Line> columns() {
+        Report<Line> report = new Report<Line>().column("lot", line -> line.row.lot());
+        LotColumns.add(report, line -> line.of.lot());
+        return report.column("account", line -> line.row.account())
+                .column("amount", line -> line.row.amount())
+                .column("quantity", line -> line.row.megawatts().map(RevealedRow.Megawatts::quantity))
+                .column("deposit", line -> line.row.deposit())
+                .column("status", line -> line.row.status())
+                .column("filled", line -> line.row.megawatts().map(RevealedRow.Megawatts::filled))
+                .column("price", line -> line.of.result().price())
+                .column("charged", Line::charged)
+                .column("stamp", line -> Words.stamp(line.row.rank().stampNs()))
+                .column("slot", line -> line.row.slot())
+                .column("order", line -> line.row.rank())
+                .column("replaces", line -> line.row.replaces());
+    }
+}

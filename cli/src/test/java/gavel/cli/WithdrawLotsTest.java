@@ -1,0 +1,67 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** What the exchange and a trader see when lots are taken out of an open auction, or change in a postponement. */
+class WithdrawLotsTest extends Market {
+    @Test
+    void aBidOnAWithdrawnLotIsVoidAndItsDepositCanBeUsedAgain() throws IOException {
+        open("tripped");
+        ok("bid place north 200 --deposit 9000 --allow deposit");
+        assertThat(refused("bid place south 300 --deposit 9000 --allow deposit"))
+                .contains("1000.00 free");
+
+        assertThat(ok("exchange withdraw-lots tripped north")).contains("Withdrew 1 lot");
+        assertThat(ok("exchange withdraw-lots tripped north")).contains("already");
+
+        assertThat(refused("bid place north 250")).contains("the exchange has withdrawn north");
+        assertThat(run("bid list").toString()).contains("excluded", "The exchange withdrew its lot");
+        assertThat(ok("auction lots --csv")).contains("north,500.00,10.00,400.00,yes");
+        assertThat(ok("bid place south 300 --deposit 9000 --allow deposit")).contains("acknowledged");
+        assertThat(ok("exchange accounts --csv")).contains("\ntripped,1000.00,9000.00,");
+    }
+
+    @Test
+    void oneUnknownNameWithdrawsNothing() throws IOException {
+        open("typo");
+        assertThat(refused("exchange withdraw-lots typo north sooth --border DE"))
+                .contains("no lot \"sooth\"");
+        assertThat(refused("exchange withdraw-lots typo north --border DE")).contains("no border \"DE\"");
+        assertThat(refused("exchange withdraw-lots typo")).contains("name the lots");
+        assertThat(auction().withdrawn()).isEmpty();
+    }
+
+    @Test
+    void aPostponementBringsBackTheLotButNotItsBidsAndNoRepeatHitsIt() throws IOException {
+        open("back");
+        ok("bid place north 200");
+        ok("bid place south 300 --deposit 500");
+        ok("exchange withdraw-lots back north");
+        ok("exchange postpone %s --name back --close +2h --reason Mended", file("lots", LOTS));
+
+        assertThat(refused("exchange withdraw-lots back north"))
+                .contains("could be a repeat", auction().id().toString());
+        assertThat(run("bid again").toString()).contains("the exchange withdrew its lot");
+        assertThat(ok("bid list").lines().filter(line -> line.contains("acknowledged") && line.contains(".00")))
+                .singleElement()
+                .asString()
+                .contains("south");
+        assertThat(ok("bid place north 150")).contains("acknowledged");
+    }
+
+    @Test
+    void aPostponementKeepsTheRulesAndCarriesNoAmountOverAsAPrice() throws IOException {
+        enrol("terms");
+        ok("exchange list %s --name terms --close +1h --ties equal", file("lots", LOTS));
+        ok("bid place north 200");
+        Path divisible = file("lots", "lot;reserve;deposit;quantity\nnorth;1;500;80\n");
+        ok("exchange postpone %s --name terms --close +2h --reason Divided", divisible);
+
+        assertThat(ok("auction lots")).contains("80 MW", "Ties: equal");
+        assertThat(run("bid list").toString()).contains("excluded", "changed what its lot delivers");
+    }
+}
