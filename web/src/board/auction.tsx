@@ -6,6 +6,7 @@ import { type Column, Table } from "../ui/table.tsx";
 import { Day, Quorum } from "./day.tsx";
 import { isCutOff } from "./explain.ts";
 import { auctionLink, lotLink } from "./links.ts";
+import { Prices } from "./prices.tsx";
 import { mayHaveResult, OutOfDate, Trouble, useProved } from "./proved.tsx";
 import { listingOf, type Pulse, type Source, termsOf } from "./source.ts";
 
@@ -34,27 +35,54 @@ const TERMS: Column<Lot>[] = [
   },
 ];
 
-const bidsAre = (state: string): Column<Lot> => ({
+const megawatts = (mw: number | bigint | undefined) => (mw === undefined ? "–" : number(Number(mw)));
+const priceOf = (result: LotResult | undefined) => result?.cleared?.price ?? result?.winner?.amount;
+
+const OFFERED: Column<Lot> = { heading: "MW offered", numeric: true, cell: (lot) => megawatts(lot.product?.quantity) };
+
+const CLEARED: Column<Lot>[] = [
+  { ...OFFERED, minor: true },
+  { heading: "MW asked", numeric: true, minor: true, cell: ({ result }) => megawatts(result?.cleared?.askedMw) },
+  { heading: "MW sold", numeric: true, cell: ({ result }) => megawatts(result?.cleared?.soldMw) },
+];
+
+const bidsAre = (state: string, { withdrawn }: AuctionInfo): Column<Lot> => ({
   heading: "Bids",
   numeric: true,
-  cell: () => <Pill tone="plain">{state}</Pill>,
+  cell: (lot) =>
+    withdrawn?.includes(lot.position) ? <Pill tone="wait">Lot withdrawn</Pill> : <Pill tone="plain">{state}</Pill>,
 });
 
-const RESULTS: Column<Lot>[] = [
-  { heading: "Winner", wraps: true, cell: ({ result }) => result?.winner?.account ?? <Pill tone="plain">Unsold</Pill> },
-  { heading: "Price", numeric: true, cell: ({ result }) => orDash(result?.winner?.amount) },
+/** For a lot that has no single winner. */
+function outcomeOf(result: LotResult | undefined): [string, Tone] {
+  if (result?.withdrawn) {
+    return ["Withdrawn", "wait"];
+  }
+  return priceOf(result) === undefined ? ["Unsold", "plain"] : ["Sold", "good"];
+}
+
+const resultColumns = (divisible: boolean): Column<Lot>[] => [
+  {
+    heading: divisible ? "Outcome" : "Winner",
+    wraps: true,
+    cell: ({ result }) => result?.winner?.account ?? <StatusPill of={outcomeOf(result)} />,
+  },
+  { heading: "Price", numeric: true, cell: ({ result }) => orDash(priceOf(result)) },
+  ...(divisible ? CLEARED : []),
   { heading: "Reserve", numeric: true, minor: true, cell: ({ result }) => orDash(result?.reserve) },
   { heading: "Entries", numeric: true, minor: true, cell: ({ result }) => number(result?.rows ?? 0) },
 ];
 
 function Totals({ results, quorum }: { results: LotResult[]; quorum: number }) {
-  const prices = results.flatMap(({ winner }) => (winner ? [winner.amount] : []));
+  const prices = results.flatMap((result) => priceOf(result) ?? []);
+  const soldMw = results.reduce((mw, { cleared }) => mw + (cleared?.soldMw ?? 0), 0);
   return (
     <section class="card" aria-label="Totals">
       <Figures
         figures={{
           "Lots sold": `${number(prices.length)} of ${number(results.length)}`,
-          "Sold for": money(sum(prices)),
+          // Each account's charge for megawatts is rounded, so their sum does not follow from the result.
+          ...(soldMw > 0 ? { "MW sold": number(soldMw) } : { "Sold for": money(sum(prices)) }),
           "Entries revealed": number(results.reduce((rows, lot) => rows + lot.rows, 0)),
           "Verified in this browser": count(quorum, "signature"),
         }}
@@ -71,6 +99,7 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
     wraps: true,
     cell: (lot) => <a href={lotLink(auction.id, lot.position)}>{lot.name}</a>,
   };
+  const divisible = lots.some(({ product }) => product?.quantity);
   const unknown = useContext(OutOfDate) || (isCutOff(cluster, pulse) && !isBidding(auction, pulse));
   const unopened = unknown ? "Unknown" : "Sealed";
   // A settled auction's table must not show "Sealed" while its result loads.
@@ -81,6 +110,7 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
       <Trouble error={results.error} />
       <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={results.value !== undefined} />
       {results.value && <Totals results={results.value} quorum={cluster.quorum} />}
+      {results.value && <Prices auction={auction.id} listing={listing} results={results.value} />}
       {!awaited && (
         <Table
           title={results.value ? "Results" : "Lots"}
@@ -89,12 +119,17 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
           columns={[
             name,
             ...(results.value
-              ? RESULTS
-              : [...TERMS, bidsAre(auction.stage === "cancelled" ? "Never opened" : unopened)]),
+              ? resultColumns(divisible)
+              : [
+                  ...(divisible ? [OFFERED] : []),
+                  ...TERMS,
+                  bidsAre(auction.stage === "cancelled" ? "Never opened" : unopened, auction),
+                ]),
           ]}
           search={{
             label: results.value ? "Search lots and winners" : "Search lots",
-            text: ({ name, result }) => `${name} ${result ? (result.winner?.account ?? "unsold") : ""}`,
+            text: ({ name, product, result }) =>
+              `${name} ${product?.border ?? ""} ${result ? (result.winner?.account ?? outcomeOf(result)[0]) : ""}`,
           }}
         />
       )}

@@ -1,20 +1,43 @@
 /** The board's reasons, as sentences: why a lot ended as it did, and why lots are still sealed. */
-import type { AuctionInfo, Cluster, LotResult, Rank, RevealedRow, RowStatus, Status } from "../client/index.ts";
+import type {
+  AuctionInfo,
+  Cluster,
+  Listing,
+  LotResult,
+  Rank,
+  RevealedRow,
+  RowStatus,
+  Status,
+} from "../client/index.ts";
 import { compareRanks } from "../client/verify.ts";
-import { count, money, stamp } from "../ui/format.ts";
+import { count, money, number, stamp } from "../ui/format.ts";
 import { tieRanks } from "./lines.ts";
 import { type Pulse, serverOf } from "./source.ts";
 
 type Valid = RevealedRow & { amount: bigint };
 
+/** What the listing says of a divisible lot. */
+export interface Offer {
+  mw: number;
+  ties: "earliest" | "equal";
+}
+
+export const offerOf = ({ lots, rules }: Listing, lot: number): Offer => ({
+  mw: lots[lot]?.product?.quantity ?? 0,
+  ties: rules?.ties ?? "earliest",
+});
+
+export const WITHDRAWN = "The exchange withdrew this lot before the close, so no bid on it counts.";
+
 const EXCLUSIONS: [RowStatus, string][] = [
   ["over_deposit", "the amount was above the deposit"],
-  ["unfunded", "the account's funds did not cover the deposit"],
+  ["unfunded", "the account's funds did not cover it"],
   ["bad_signature", "no account that may bid signed it"],
   ["unopenable", "the sealed amount was malformed"],
   ["withdrawn", "withdrawn or replaced by the bidder"],
   ["revoked", "the exchange revoked the key before the close"],
   ["suspended", "the exchange suspended the account before the close"],
+  ["incomplete", "the rest of its set did not arrive before the close"],
 ];
 
 export const isValid = (row: RevealedRow): row is Valid => row.status === "won" || row.status === "lost";
@@ -75,18 +98,57 @@ function outcome({ reserve, winner }: LotResult, rows: RevealedRow[]): string[] 
   return [won, `${rule} ${order(best, winner?.rank ?? best.rank, second, tieRank(second))}.`];
 }
 
-/** `rows` is the lot's revealed set, in rank order. */
-export function whyItEnded(result: LotResult, rows: RevealedRow[]): string[] {
-  const { reserve, winner } = result;
-  const toBeat = winner?.amount ?? reserve;
+function clearing(
+  { askedMw, soldMw, price }: NonNullable<LotResult["cleared"]>,
+  rows: RevealedRow[],
+  offer: Offer,
+): string[] {
+  if (askedMw === 0n) {
+    return ["There was no valid bid at or above the reserve."];
+  }
+  const demand = `Valid bids at or above the reserve asked for ${number(Number(askedMw))} MW, and ${number(offer.mw)} MW were on offer.`;
+  if (askedMw <= offer.mw) {
+    return [demand, "All of them were filled, so the price is the reserve."];
+  }
+  if (price === undefined) {
+    return [demand, "The accounts with the highest bid would each have got less than 1 MW."];
+  }
+  const margin = rows.flatMap((row) => (isValid(row) && row.amount === price && row.megawatts) || []);
+  const asked = margin.reduce((mw, { quantity }) => mw + quantity, 0);
+  const filled = margin.reduce((mw, bid) => mw + bid.filled, 0);
+  const rule = offer.ties === "equal" ? "in equal parts for each account" : "in order of acknowledgment";
+  const reasons = [
+    demand,
+    `${money(price)} is the highest price at which the demand covers the offer, and every winner pays it.`,
+  ];
+  if (filled < asked) {
+    reasons.push(`Bids at that price asked for ${number(asked)} MW and got ${number(filled)} MW, ${rule}.`);
+  }
+  if (soldMw < offer.mw) {
+    reasons.push(`The parts are rounded down to whole MW, which left ${number(offer.mw - soldMw)} MW unsold.`);
+  }
+  return reasons;
+}
+
+/** `rows` is the lot's revealed set, in rank order. A divisible lot needs its `offer`. */
+export function whyItEnded(result: LotResult, rows: RevealedRow[], offer?: Offer): string[] {
+  const { withdrawn, reserve, cleared, winner } = result;
+  if (withdrawn) {
+    return [WITHDRAWN];
+  }
+  const price = cleared?.price ?? winner?.amount;
+  const toBeat = price ?? reserve;
   const exclusions = EXCLUSIONS.flatMap(([status, why]) => {
     const out = rows.filter((row) => row.status === status);
     const higher = out.filter(({ amount }) => amount !== undefined && toBeat !== undefined && amount > toBeat).length;
     const remark =
-      higher > 0 ? ` Among them, ${count(higher, "bid")} exceeded the ${winner ? "price" : "reserve"}.` : "";
+      higher > 0
+        ? ` Among them, ${count(higher, "bid")} exceeded the ${price === undefined ? "reserve" : "price"}.`
+        : "";
     return out.length > 0 ? [`${count(out.length, "bid")} did not count: ${why}.${remark}`] : [];
   });
-  return [...outcome(result, rows), ...exclusions];
+  const reasons = cleared && offer && reserve !== undefined ? clearing(cleared, rows, offer) : outcome(result, rows);
+  return [...reasons, ...exclusions];
 }
 
 /** The names of the validators that are not among `voting`. */

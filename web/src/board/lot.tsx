@@ -1,11 +1,13 @@
 import { useMemo } from "preact/hooks";
-import type { LotResult, ProvedLot, RevealedRow } from "../client/index.ts";
-import { count, money, stamp } from "../ui/format.ts";
+import type { Listing, LotResult, ProvedLot, RevealedRow } from "../client/index.ts";
+import { demandCurve } from "../client/verify.ts";
+import { count, money, number, stamp } from "../ui/format.ts";
 import { Notice, Pill, ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import type { AuctionProps } from "./auction.tsx";
+import { Curve } from "./curve.tsx";
 import { Day } from "./day.tsx";
-import { bestFirst, whyItEnded } from "./explain.ts";
+import { bestFirst, type Offer, offerOf, WITHDRAWN, whyItEnded } from "./explain.ts";
 import { lineLabels } from "./lines.ts";
 import { auctionLink } from "./links.ts";
 import { Plot } from "./plot.tsx";
@@ -18,9 +20,24 @@ type Shown = RevealedRow & { outcome: [string, Tone] };
 
 const slotCell = (slot: string) => <code title={slot}>{slot.slice(0, SLOT_DIGITS)}</code>;
 
-const COLUMNS: Column<Shown>[] = [
+const MEGAWATTS: Column<Shown>[] = [
+  {
+    heading: "MW asked",
+    numeric: true,
+    minor: true,
+    cell: (row) => (row.megawatts ? number(row.megawatts.quantity) : "–"),
+  },
+  { heading: "MW won", numeric: true, cell: (row) => (row.megawatts ? number(row.megawatts.filled) : "–") },
+];
+
+const columns = ({ cleared }: LotResult): Column<Shown>[] => [
   { heading: "Account", wraps: true, cell: (row) => row.account || "–" },
-  { heading: "Amount", numeric: true, cell: (row) => (row.amount === undefined ? "–" : money(row.amount)) },
+  {
+    heading: cleared ? "Price" : "Amount",
+    numeric: true,
+    cell: (row) => (row.amount === undefined ? "–" : money(row.amount)),
+  },
+  ...(cleared ? MEGAWATTS : []),
   { heading: "Deposit", numeric: true, minor: true, cell: (row) => money(row.deposit) },
   { heading: "Outcome", cell: (row) => <StatusPill of={row.outcome} /> },
   { heading: "Acknowledged", minor: true, cell: (row) => stamp(row.rank.stampNs) },
@@ -28,7 +45,7 @@ const COLUMNS: Column<Shown>[] = [
   { heading: "Overrides", minor: true, cell: (row) => (row.replaces ? slotCell(row.replaces) : "–") },
 ];
 
-function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) {
+function Revealed({ result, offer, rows }: { result: LotResult; offer: Offer; rows: RevealedRow[] }) {
   const labels = lineLabels(rows);
   const shown = bestFirst(rows).map((row): Shown => {
     const [label, tone] = ROW_STATUS[row.status];
@@ -36,11 +53,15 @@ function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) 
   });
   return (
     <>
-      <Plot rows={rows} reserve={result.reserve} />
+      {result.cleared ? (
+        <Curve steps={demandCurve(rows)} offeredMw={offer.mw} result={result} />
+      ) : (
+        <Plot rows={rows} reserve={result.reserve} />
+      )}
       <Table
         title="Revealed set"
         rows={shown}
-        columns={COLUMNS}
+        columns={columns(result)}
         search={{
           label: "Search accounts and slots",
           text: (row) => `${row.account} ${row.slot} ${row.replaces ?? ""} ${row.outcome[0]}`,
@@ -51,23 +72,51 @@ function Revealed({ result, rows }: { result: LotResult; rows: RevealedRow[] }) 
   );
 }
 
-function Outcome({ source: { cluster, validator }, lot }: { source: Source; lot: ProvedLot }) {
+function headline({ withdrawn, winner, cleared }: LotResult): string {
+  if (cleared?.price !== undefined) {
+    return `${number(cleared.soldMw)} MW sold at ${money(cleared.price)} for each MWh`;
+  }
+  if (winner) {
+    return `Sold to ${winner.account} for ${money(winner.amount)}`;
+  }
+  return withdrawn ? "Withdrawn" : "Unsold";
+}
+
+function Delivery({ product }: Listing["lots"][number]) {
+  const parts = product && [
+    product.quantity && `${number(product.quantity)} MW on offer`,
+    product.border,
+    product.eic,
+    count(product.minutes, "minute") +
+      (product.deliveryStart ? ` from ${product.deliveryStart.replace("T", " ")}` : ""),
+  ];
+  return parts ? <p class="muted">{parts.filter(Boolean).join(" · ")}</p> : null;
+}
+
+function Outcome({
+  source: { cluster, validator },
+  lot,
+  listing,
+}: {
+  source: Source;
+  lot: ProvedLot;
+  listing: Listing;
+}) {
+  const offer = useMemo(() => offerOf(listing, lot.path.index), [listing, lot]);
   const { result } = lot;
   const { value: rows, error } = useProved(`${lot.summary.auction} ${result.lot}`, true, () => validator.rows(lot));
   // The page renders at every pulse, and thousands of dots need not.
-  const revealed = useMemo(() => rows && <Revealed result={result} rows={rows} />, [result, rows]);
+  const revealed = useMemo(() => rows && <Revealed result={result} offer={offer} rows={rows} />, [result, offer, rows]);
   return (
     <>
       <section class="card" aria-label="Outcome">
         <div class="bar">
-          <p class="large">
-            {result.winner ? `Sold to ${result.winner.account} for ${money(result.winner.amount)}` : "Unsold"}
-          </p>
+          <p class="large">{headline(result)}</p>
           <Pill tone="good">Verified: {count(cluster.quorum, "signature")}</Pill>
         </div>
         <ul class="reasons">
           {result.reserve !== undefined && <li>The reserve was {money(result.reserve)}.</li>}
-          {(rows ? whyItEnded(result, rows) : []).map((reason) => (
+          {(rows ? whyItEnded(result, rows, offer) : []).map((reason) => (
             <li key={reason}>{reason}</li>
           ))}
         </ul>
@@ -80,6 +129,7 @@ function Outcome({ source: { cluster, validator }, lot }: { source: Source; lot:
 
 export function LotPage({ source, pulse, auction, listing, lot }: AuctionProps & { lot: number }) {
   const { cluster, validator } = source;
+  const listed = listing.lots[lot];
   const exists = lot < auction.lots;
   const proved = useProved(`${auction.id} ${lot}`, exists && mayHaveResult(auction), (waitMs) =>
     validator.lot(auction.id, lot, waitMs),
@@ -90,12 +140,14 @@ export function LotPage({ source, pulse, auction, listing, lot }: AuctionProps &
       <div>
         <a href={auctionLink(auction.id)}>← Auction {auction.name}</a>
       </div>
-      <h1>{exists ? <>Lot {listing.lots[lot]?.name}</> : "No such lot"}</h1>
+      <h1>{exists ? <>Lot {listed?.name}</> : "No such lot"}</h1>
+      {listed && <Delivery {...listed} />}
+      {sealed && auction.withdrawn?.includes(lot) && <Notice tone="wait">{WITHDRAWN}</Notice>}
       {!exists && (
         <Notice tone="wait">This auction has {count(auction.lots, "lot")}, and the link names another.</Notice>
       )}
       <Trouble error={proved.error} />
-      {proved.value && <Outcome source={source} lot={proved.value} />}
+      {proved.value && <Outcome source={source} lot={proved.value} listing={listing} />}
       {sealed && <Day cluster={cluster} pulse={pulse} auction={auction} hasResult={false} />}
     </>
   );

@@ -13,6 +13,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.market.Product;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,21 +42,29 @@ public final class Demo {
     private static final Duration BIDDING = Duration.ofSeconds(12);
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(60);
     private static final Money DEPOSIT = new Money(500_000);
-    private static final List<LotRow> LOTS =
-            List.of(new LotRow("north", 120_000), new LotRow("coast", 90_000), new LotRow("valley", 300_000));
+    private static final List<LotRow> LOTS = List.of(
+            new LotRow("north", 120_000),
+            new LotRow("coast", 90_000),
+            new LotRow("valley", 300_000),
+            new LotRow("border", 100));
+    private static final Map<String, Product> DIVISIBLE = Map.of("border", Product.megawatts(100, 60));
     private static final List<AccountRow> ACCOUNTS = Stream.of("hydro", "solar", "wind")
             .map(name -> new AccountRow(name, 2_000_000))
             .toList();
-    /** A clear win, a tie, a bid above its deposit, and a lot that misses its reserve. */
+    /** A clear win, a tie, a bid above its deposit, a lot that misses its reserve, and three bids that share one. */
     private static final List<Bid> BIDS = List.of(
-            new Bid(0, 0, 150_000),
-            new Bid(1, 0, 184_050),
-            new Bid(2, 0, 600_000),
-            new Bid(2, 1, 110_000),
-            new Bid(0, 1, 110_000),
-            new Bid(1, 2, 250_000));
+            new Bid(0, 0, 150_000, 0),
+            new Bid(1, 0, 184_050, 0),
+            new Bid(2, 0, 600_000, 0),
+            new Bid(2, 1, 110_000, 0),
+            new Bid(0, 1, 110_000, 0),
+            new Bid(1, 2, 250_000, 0),
+            new Bid(0, 3, 1_250, 60),
+            new Bid(1, 3, 840, 70),
+            new Bid(2, 3, 515, 30));
 
-    private record Bid(int account, int lot, long cents) {}
+    /** @param megawatts 0 on a lot that is sold whole */
+    private record Bid(int account, int lot, long cents, int megawatts) {}
 
     private final Observer observer;
     private final Cluster cluster;
@@ -75,17 +85,25 @@ public final class Demo {
         Listing listing = new Listing(
                 "demo-" + Instant.now().getEpochSecond(),
                 Times.nowNs() + BIDDING.toNanos(),
-                LOTS.stream().map(lot -> Listing.Lot.named(lot.name())).toList());
+                LOTS.stream()
+                        .map(lot -> new Listing.Lot(
+                                lot.name(),
+                                Optional.ofNullable(DIVISIBLE.get(lot.name())),
+                                Optional.empty(),
+                                Money.ZERO,
+                                Money.MAX))
+                        .toList());
         Digest auction = listing.id(cluster);
         observer.list(exchange, listing, LOTS);
         say.accept("%nThe exchange listed %d lots with sealed reserves. Bidding closes in %d s."
                 .formatted(LOTS.size(), BIDDING.toSeconds()));
         for (Bid bid : BIDS) {
-            say.accept("  %-5s bids %7s on %-6s  %s"
+            say.accept("  %-5s bids %7s on %-6s %-9s  %s"
                     .formatted(
                             ACCOUNTS.get(bid.account()).name(),
                             new Money(bid.cents()),
                             LOTS.get(bid.lot()).name(),
+                            bid.megawatts() == 0 ? "" : "for " + bid.megawatts() + " MW",
                             place(listing, traders, bid)));
         }
         CertifiedResult result = awaitResult(listing);
@@ -101,13 +119,14 @@ public final class Demo {
         Sealer.Bidder bidder = traders.bidder(bid.account());
         Bidding bidding = observer.client().bidding(listing.id(cluster), listing.closeNs(), bidder.shard());
         Sealer.Value value = Sealer.Value.bid(
-                bidder,
-                bid.lot(),
-                Line.FIRST,
-                Revision.at(Times.nowNs()),
-                Entries.NO_MARK,
-                new Money(bid.cents()),
-                DEPOSIT);
+                        bidder,
+                        bid.lot(),
+                        Line.FIRST,
+                        Revision.at(Times.nowNs()),
+                        Entries.NO_MARK,
+                        new Money(bid.cents()),
+                        DEPOSIT)
+                .withMegawatts(bid.megawatts());
         Entries sealed = bidding.sealer().seal(List.of(value), new SecureRandom());
         String body = HexFormat.of().formatHex(sealed.ciphertext(0).body(), 0, 6);
         return switch (await(bidding.send(sealed).getFirst())) {
@@ -147,6 +166,10 @@ public final class Demo {
                         lot.reserve().map(Money::toString).orElse("unopenable"),
                         lot.winner()
                                 .map(offer -> "sold to " + offer.account() + " for " + offer.amount())
+                                .or(() -> lot.cleared()
+                                        .flatMap(cleared -> cleared.price()
+                                                .map(price -> "%d MW sold, and every winner pays %s for each MWh"
+                                                        .formatted(cleared.soldMw(), price))))
                                 .orElse("unsold")));
         for (RevealedRow row : rows) {
             boolean tied = row.status() == Status.LOST
@@ -156,7 +179,12 @@ public final class Demo {
                             row.account(),
                             row.amount().map(Money::toString).orElse(""),
                             row.status(),
-                            tied ? " the tie to an earlier receipt" : ""));
+                            tied
+                                    ? " the tie to an earlier receipt"
+                                    : row.megawatts()
+                                            .filter(mw -> mw.filled() > 0)
+                                            .map(mw -> " %d of its %d MW".formatted(mw.filled(), mw.quantity()))
+                                            .orElse("")));
         }
     }
 
