@@ -18,3 +18,9 @@ An account's charge on a divisible lot is rounded once, but a biller adds up a c
 Putting the whole charge on the first row adds up, but tells nothing about the others. So each row has what it adds to the running charge.
 
 A bid's file and a lot's file both have a `quantity`. Traders make the first from an export of the second, and would then bid for the whole offer without noticing. So exports say `offered_mw`.
+
+## How many divisible lots
+
+Timing a file of 50,000 lots with borders and delivery times left one of four validators behind for good. The order was under the API's 16 MiB, but decoded it was over the 36 MiB that a peer's message may take,
+so only validators that had it from the exchange could log it. I guessed that half as many lots would do. The listing then takes 27 MB, but the result takes 49 MB with 64 shards, since it has each shard's part at the margin.
+So such an auction has at most 18,000 lots, which is 187 borders in quarters of an hour. `HeavyFramesTest` holds both against the limit.

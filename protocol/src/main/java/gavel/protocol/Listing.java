@@ -19,6 +19,10 @@ import java.util.Set;
  */
 public record Listing(String name, long closeNs, @Added Optional<MarketRules> rules, List<Lot> lots) {
     public static final int MAX_LOTS = 50_000;
+
+    /** The same if any lot has a {@link Product}. Such lots are larger, and the listing and the result must each fit one message. */
+    public static final int MAX_LOTS_WITH_PRODUCTS = 18_000;
+
     private static final Domain ID = new Domain("auction");
 
     /**
@@ -76,6 +80,11 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
         }
         if (lots.isEmpty() || lots.size() > MAX_LOTS) {
             throw new IllegalArgumentException("an auction has 1 to " + MAX_LOTS + " lots, not " + lots.size());
+        }
+        if (lots.size() > MAX_LOTS_WITH_PRODUCTS
+                && lots.stream().anyMatch(lot -> lot.product().isPresent())) {
+            throw new IllegalArgumentException("an auction whose lots have a quantity or a delivery has at most "
+                    + MAX_LOTS_WITH_PRODUCTS + " lots, not " + lots.size());
         }
         if (rules.equals(Optional.of(MarketRules.DEFAULT))) {
             throw new IllegalArgumentException("a listing leaves the default rules out");

@@ -24,12 +24,14 @@ import gavel.node.store.DiskStore;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Limits;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Votes;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.market.Product;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.LotResult;
@@ -49,6 +51,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,10 +161,31 @@ class HeavyFramesTest {
         Votes full = new Votes(
                 new Votes.Batches(nCopies(Votes.MAX_BATCHES, new BatchId(new LaneId(1, 1), 1, Digest.ZERO))),
                 new Vote(1, 1, Boots.none(Roster.MAX_VALIDATORS), signature));
+        Product longest = new Product(
+                Optional.of(1),
+                1,
+                Optional.of("2027-03-01T00:00:01+01:00"),
+                Optional.of(name),
+                Optional.of("X".repeat(16)));
+        List<Listing.Lot> divisible = lots.stream()
+                .limit(Listing.MAX_LOTS_WITH_PRODUCTS)
+                .map(lot -> lot.with(longest))
+                .toList();
+        List<Instruction.ListAuction> listings = Stream.of(lots, divisible)
+                .map(some -> new Instruction.ListAuction(new Listing(name, 1, some), nCopies(some.size(), reserve)))
+                .toList();
+        LotResult.Cleared cleared = new LotResult.Cleared(1, 1, Optional.of(Money.MAX), nCopies(Roster.MAX_SHARDS, 1));
+        LotResult shared = new LotResult(
+                name, Optional.empty(), Optional.of(Money.MAX), 1, Optional.of(cleared), Optional.empty());
         long forTheRest = 1 << 20;
 
+        assertThat(listings)
+                .map(terms -> Wire.encode(terms).length)
+                .allMatch(bytes -> bytes + forTheRest < Limits.ORDER_BYTES);
         assertThat(List.of(
-                        new Instruction.ListAuction(new Listing(name, 1, lots), nCopies(lots.size(), reserve)),
+                        listings.getFirst(),
+                        listings.getLast(),
+                        new Result(Digest.ZERO, List.of(), nCopies(divisible.size(), shared)),
                         new Result(Digest.ZERO, List.of(), nCopies(lots.size(), sold))))
                 .map(HeavyFramesTest::decodedBytes)
                 .allMatch(bytes -> bytes + forTheRest < HeavyFrames.mostDecodedBytes(1));
