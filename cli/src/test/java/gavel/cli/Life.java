@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
 import gavel.cli.Weather.Fault;
+import gavel.client.Moment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,8 +27,8 @@ final class Life {
     private static final List<Set<Fault>> FAULTS =
             List.of(Set.of(Fault.HELD), Set.of(Fault.UNREAD), Set.of(Fault.UNREAD, Fault.HELD), Set.of(Fault.OUTAGE));
 
-    /** Why 'bid again' may exit with 1: a bid is void, has no date, or may be the same as another. */
-    private static final Pattern LEFT_TO_THE_TRADER = Pattern.compile("place it anew|give that one again|--further");
+    /** Why 'bid again' may exit with 1: a bid is void, or may be the same as another. */
+    private static final Pattern LEFT_TO_THE_TRADER = Pattern.compile("place it anew|--further");
 
     private final Intent main = new Intent("north", "");
     private final Intent aside = new Intent("west", "");
@@ -38,6 +39,7 @@ final class Life {
     private final List<Intent> bids =
             Stream.concat(Stream.of(main, aside), pair.stream()).toList();
 
+    private final Moment began = Moment.now();
     private final Venue venue;
     private final Player player;
     private final Random random;
@@ -125,7 +127,10 @@ final class Life {
             }
         } else if (mayHaveStored(ran)) {
             expect(!clearSky, "Nothing was wrong");
-            bid.give(meant);
+            // A replacement brings no bid back, whatever its sender could read.
+            if (places || !bid.mayStand().equals(Set.of(NOTHING))) {
+                bid.give(meant);
+            }
             bid.reference = places ? "" : bid.reference;
         } else if (clearSky && bid.mayStand().size() == 1) {
             expect(places ? !clear : clear, "Only a bid beside another, or a change to none, may be refused");
@@ -141,7 +146,7 @@ final class Life {
         }
     }
 
-    /** It places what has never been placed, and brings nothing back. Without a read it cannot tell which is which. */
+    /** It places what has never been placed, and brings nothing back, even without a read. */
     private void sendFile(Path folder, Set<Fault> faults) {
         Path file = venue.file(pair.stream()
                 .map(bid -> String.join(",", bid.lot, bid.placed, bid.reference))
@@ -149,7 +154,7 @@ final class Life {
         boolean unread = faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE);
         Ran ran = run(folder, faults, "send " + file + (unread ? " --allow unread" : ""), pair.getFirst());
         for (Intent bid : pair) {
-            if ((!bid.wasPlaced || (unread && !ran.out().contains("2 had been given"))) && mayHaveStored(ran)) {
+            if (!bid.wasPlaced && mayHaveStored(ran)) {
                 bid.give(bid.placed);
             }
             if (ran.exit() == Exit.OK.code() && ran.out().contains("2 acknowledged")) {
@@ -203,7 +208,10 @@ final class Life {
             Ran ran = player.run(folder, "bid again");
             expect(
                     ran.exit() == Exit.OK.code()
-                            || LEFT_TO_THE_TRADER.matcher(ran.err()).find(),
+                            || LEFT_TO_THE_TRADER.matcher(ran.err()).find()
+                            // No machine restarts in a life, so only a step of the real clock leaves a word without a
+                            // date.
+                            || (ran.err().contains("give that one again") && !began.runsTo(Moment.now())),
                     "Nothing was wrong");
             for (Intent bid : bids) {
                 bid.waits = false;
