@@ -20,12 +20,16 @@ public record Moment(long wallNs, long stopwatchNs) {
         return Duration.ofNanos(later.stopwatchNs - stopwatchNs);
     }
 
+    /** How much more the wall clock has moved than the stopwatch, which stands still in sleep. */
+    public Duration uncounted(Moment later) {
+        return Duration.ofNanos(later.wallNs - wallNs).minus(until(later));
+    }
+
     /**
      * Whether one stopwatch has run from this moment to that one, which may be another process's. It has not after a sleep, after
      * a restart of the machine, or on another machine. A wall clock that was set in between looks the same.
      */
     public boolean runsTo(Moment later) {
-        Duration elapsed = until(later);
-        return !elapsed.isNegative() && Math.abs(later.wallNs - wallNs - elapsed.toNanos()) < STEP.toNanos();
+        return !until(later).isNegative() && uncounted(later).abs().compareTo(STEP) < 0;
     }
 }

@@ -72,7 +72,9 @@ final class Dating {
                     new Draft(word.id, next, word.mark, Optional.empty(), Money.ZERO, word.reference, origin.dated()));
         }
         // The request itself counts back from its read, and so needs no earlier one.
-        long dateNs = timing.timed() && timing.given().equals(origin.given()) ? timing.dateNs() : unread.dateNs();
+        long dateNs = timing.timed() && !timing.mayHaveSlept() && timing.given().equals(origin.given())
+                ? timing.dateNs()
+                : unread.dateNs();
         if (dateNs == 0) {
             Origin released = new Origin(origin.given(), Optional.of(new Unread(0, unread.reach(), 0)));
             return Optional.of(again(word, next, released)).filter(_ -> word.isHeldBack());

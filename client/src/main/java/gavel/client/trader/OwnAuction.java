@@ -24,6 +24,13 @@ import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
 final class OwnAuction {
+    private static final List<Duration> LAST_TRIES = List.of(
+            Command.NEAR_CLOSE,
+            Timing.LAST_CALL.minusMillis(100),
+            Duration.ofSeconds(2),
+            Duration.ofSeconds(1),
+            Duration.ofMillis(600));
+
     final Trader trader;
     final Digest id;
     final Stores.Store store;
@@ -124,10 +131,10 @@ final class OwnAuction {
         }
     }
 
-    /** From now on, undated words get two more tries: one that can still wait for a read, and one in the last call. */
+    /** From now on, undated words get more tries: one that can still wait for a read, and some in the last call, as receipts come. */
     void finishBeforeTheClose() {
         if (!finishesBeforeTheClose.getAndSet(true)) {
-            for (Duration left : List.of(Command.NEAR_CLOSE, Timing.LAST_CALL.minusMillis(100))) {
+            for (Duration left : LAST_TRIES) {
                 trader.client.clock().at(info().closeNs() - left.toNanos(), () -> new Bids(this).resend(Progress.NONE));
             }
         }

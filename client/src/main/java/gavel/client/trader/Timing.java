@@ -19,6 +19,9 @@ record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean re
     /** Two machines' readings of the validators' time differ a little, and an earlier word must not pass for a later one. */
     private static final Duration LEEWAY = Duration.ofMillis(100);
 
+    /** The wall clock may gain so much on the stopwatch by an ordinary correction. */
+    private static final Duration CORRECTION = Duration.ofSeconds(30);
+
     /** The request's date. Unless it is timed, this is only a time that had passed by then. */
     long dateNs() {
         return timed ? passedNs - Math.max(0, given.until(now).minus(LEEWAY).toNanos()) : passedNs;
@@ -26,6 +29,19 @@ record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean re
 
     Revision revision() {
         return Revision.at(dateNs());
+    }
+
+    /** If so, the request may be older than its date says. */
+    boolean mayHaveSlept() {
+        return given.uncounted(now).compareTo(CORRECTION) > 0;
+    }
+
+    /** Whether the word may have been given while this request's machine slept. */
+    boolean mayHaveSleptThrough(Word word) {
+        return mayHaveSlept()
+                && word.precedence.revision()
+                        > Revision.at(dateNs() - given.uncounted(now).toNanos()).value()
+                && !word.origin().given().runsTo(given);
     }
 
     boolean isLastCall(long closeNs) {

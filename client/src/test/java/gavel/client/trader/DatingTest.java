@@ -7,10 +7,12 @@ import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,15 @@ class DatingTest {
         other.send(Way.OUTAGE, replace("a", 50));
         (laterFirst ? List.of(other, main) : List.of(main, other)).forEach(Machine::resend);
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void onlyAWithdrawalOverridesWhatItsMachineMayHaveSleptThrough() {
+        other.send(replace("a", 50));
+        main.slept = Duration.ofHours(1);
+        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("the machine slept");
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(verdicts(main.send(withdraw("a")))).containsExactly(Verdict.DONE);
     }
 
     @Test

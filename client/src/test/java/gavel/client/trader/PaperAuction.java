@@ -10,7 +10,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.bid.AccountLines;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Sealer;
@@ -25,13 +24,16 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -118,14 +120,15 @@ final class PaperAuction {
                         sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
                 .map(Sent::entry)
                 .toList();
-        List<AccountLines.Entry> rows = entries.stream()
-                .map(entry -> AccountLines.Entry.of(
-                        entry, 0, entry.slot(id(), 0, 0), new Sealer(CLUSTER, id()).readBack(key, entry)[0]))
-                .toList();
-        return new AccountLines(rows)
-                .standing()
-                .mapToObj(rows::get)
-                .map(row -> listings.getLast().lots().get(row.lot()).name() + " " + row.amountCents() / 100)
+        Function<Entries, Digest> slot = entry -> entry.slot(id(), 0, 0);
+        Set<List<Object>> lines = new HashSet<>();
+        return entries.stream()
+                .sorted(Comparator.comparing((Entries entry) -> entry.precedence(0, slot.apply(entry)))
+                        .reversed())
+                .filter(entry -> lines.add(List.of(entry.lot(0), entry.line(0, slot.apply(entry)))))
+                .filter(top -> !top.precedence(0, slot.apply(top)).withdrawal())
+                .map(bid -> listings.getLast().lots().get(bid.lot(0)).name() + " "
+                        + new Sealer(CLUSTER, id()).readBack(key, bid)[0] / 100)
                 .sorted()
                 .toList();
     }
@@ -179,6 +182,9 @@ final class PaperAuction {
 
         /** How long each request is held up before it is planned. */
         Duration age = Duration.ZERO;
+
+        /** The same for a sleep, which no stopwatch counts. */
+        Duration slept = Duration.ZERO;
 
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
@@ -239,13 +245,19 @@ final class PaperAuction {
             }
             View view = view();
             Digest id = view.auction().id();
+            Moment given = moment(timeNs - age.toNanos());
             return new Setting(
                     view,
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
                     new Funds(funds, view.present().heldCents()),
-                    new Timing(moment(timeNs - age.toNanos()), moment(timeNs), timed ? timeNs : readNs, timed, reads),
+                    new Timing(
+                            new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
+                            moment(timeNs),
+                            timed ? timeNs : readNs,
+                            timed,
+                            reads),
                     Optional.empty(),
                     Optional.empty(),
                     writeOnly);

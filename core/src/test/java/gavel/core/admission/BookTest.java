@@ -12,8 +12,6 @@ import gavel.core.bidding.Batches;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
-import gavel.protocol.bid.AccountLines;
-import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
@@ -23,6 +21,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -205,11 +204,14 @@ class BookTest {
     }
 
     private static long standingCents(Collection<Entries> entries) {
-        return new AccountLines(entries.stream()
-                        .filter(entry -> entry.key(0).equals(KEY))
-                        .map(entry -> AccountLines.Entry.of(entry, 0, slot(entry), Amounts.UNOPENABLE))
-                        .toList())
-                .standingDepositsCents();
+        Set<List<Object>> lines = new HashSet<>();
+        return entries.stream()
+                .filter(entry -> entry.key(0).equals(KEY))
+                .sorted(Comparator.comparing((Entries entry) -> entry.precedence(0, slot(entry)))
+                        .reversed())
+                .filter(entry -> lines.add(List.of(entry.lot(0), entry.line(0, slot(entry)))))
+                .mapToLong(top -> top.depositCents(0))
+                .sum();
     }
 
     private void count(Entries entry) {
