@@ -33,13 +33,15 @@ final class HeapBudget {
 
     /** Gives the entries what their rows leave of the heap. Call it often. */
     void apportion() {
-        int left = limit() - lotsWeight();
+        int weight = lotsWeight();
         for (AuctionRun run : runs) {
-            left -= IntStream.rangeClosed(1, self.cluster().size())
+            weight += IntStream.rangeClosed(1, self.cluster().size())
                     .map(run.lanes()::taken)
                     .sum();
         }
-        self.heapSpace().resize(ShardLimits.entriesOnHeap(self.host().heapBytes(), left), left < limit() / 4);
+        long heapBytes = self.host().heapBytes();
+        self.heapSpace()
+                .resize(ShardLimits.entriesOnHeap(heapBytes, weight), ShardLimits.pagesToMove(heapBytes, weight));
     }
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */

@@ -279,7 +279,7 @@ public final class Admission {
     /** Waits for the receipt of a batch that has these very bytes. An entry does that once, unless it is sure to come. */
     private boolean awaitElsewhere(EntryQueue.Arrival arrival) {
         Optional<LeafIndex.Location> copy = replica.leaves()
-                .find(arrival.leaf(), arrival.entry())
+                .find(arrival.leaf())
                 .filter(found -> !arrival.hasWaited() || !open.getAsBoolean() || replica.isDependable(found.batch()));
         copy.ifPresent(found -> await(found, arrival));
         return copy.isPresent();

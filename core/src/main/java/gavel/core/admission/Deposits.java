@@ -55,7 +55,7 @@ public final class Deposits {
     /** Whether some batch here may have the only entry of {@code entry}, certified or not. */
     public boolean holdsCopy(Entries entry) {
         return !replica.leaves().isWhole()
-                || replica.leaves().find(entry.leaf(0), entry).isPresent();
+                || replica.leaves().find(entry.leaf(0)).isPresent();
     }
 
     /** What would now be held against that entry's account. */

@@ -30,16 +30,16 @@ public final class HeapSpace implements PagedRows.Overflow {
     private final Deque<Kept> oldestFirst = new ArrayDeque<>();
     private int entries;
     private int mostEntries = Integer.MAX_VALUE;
-    private volatile boolean isFull;
+    private volatile int pagesToMove;
 
     HeapSpace(Host host) {
         this.host = host;
     }
 
-    /** Says how many entries there is room for now, and whether there is none for further rows. */
-    public void resize(int forEntries, boolean hasNoRoomForRows) {
+    /** Says how many entries there is room for now, and how fast the rows must move out. */
+    public void resize(int forEntries, int pagesToMove) {
         mostEntries = Math.min(forEntries, host.threshold(Threshold.ENTRIES_ON_HEAP));
-        isFull = hasNoRoomForRows;
+        this.pagesToMove = pagesToMove;
         trim();
     }
 
@@ -74,8 +74,8 @@ public final class HeapSpace implements PagedRows.Overflow {
     }
 
     @Override
-    public boolean isNeeded() {
-        return isFull;
+    public int pagesToMove() {
+        return pagesToMove;
     }
 
     @Override

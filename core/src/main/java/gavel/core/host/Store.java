@@ -1,6 +1,8 @@
 package gavel.core.host;
 
 import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -10,6 +12,13 @@ import java.util.function.BiConsumer;
  * thread. {@link Table} makes the keys.
  */
 public interface Store {
+    /** The keys from {@code from} until before {@code to}. */
+    record Gap(byte[] from, byte[] to) {
+        boolean has(byte[] key) {
+            return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, to) < 0;
+        }
+    }
+
     void put(byte[] key, byte[] value);
 
     /** Deletes every key that starts with {@code prefix}. */
@@ -32,4 +41,13 @@ public interface Store {
 
     /** Visits every key that starts with {@code prefix}, and its value, in unsigned byte order. */
     void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor);
+
+    /** The same without the keys in these gaps, which are in order. A store on disk does not read their values. */
+    default void scanAround(byte[] prefix, List<Gap> gaps, BiConsumer<byte[], byte[]> visitor) {
+        scan(prefix, (key, value) -> {
+            if (gaps.stream().noneMatch(gap -> gap.has(key))) {
+                visitor.accept(key, value);
+            }
+        });
+    }
 }

@@ -32,7 +32,9 @@ public enum Threshold {
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */
     CERTIFICATES_IN_A_MESSAGE(256),
     /** Entries past which the oldest are left on disk, however large the heap. */
-    ENTRIES_ON_HEAP(1 << 23);
+    ENTRIES_ON_HEAP(1 << 23),
+    /** Batches whose headers are stored together, so that a start can skip their entries. */
+    HEADERS_IN_A_RUN(32);
 
     private final int standard;
 

@@ -4,6 +4,8 @@ import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
@@ -12,12 +14,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +37,10 @@ public final class Checker implements FirmLanes {
     private static final class Load {
         final List<StampedBatch> unchecked = new ArrayList<>();
         final List<StampedBatch> vouched = new ArrayList<>();
+
+        /** Those that the job has read from the disk, each with its way back there. Filing them must not read them again. */
+        final Map<BatchBody, Supplier<Entries>> broughtBack = new LinkedHashMap<>();
+
         private final int fullWeight;
         private int weight;
 
@@ -54,6 +62,9 @@ public final class Checker implements FirmLanes {
         }
 
         List<CheckedBatch> check() {
+            Stream.concat(vouched.stream(), unchecked.stream())
+                    .map(StampedBatch::body)
+                    .forEach(body -> body.bringBack().ifPresent(disk -> broughtBack.put(body, disk)));
             return Stream.concat(vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream())
                     .toList();
         }
@@ -113,7 +124,7 @@ public final class Checker implements FirmLanes {
                 return;
             }
             jobs++;
-            self.host().work(priority(), load::check, batches -> finish(batches.iterator(), load.isFull()));
+            self.host().work(priority(), load::check, batches -> finish(batches.iterator(), load));
         }
     }
 
@@ -170,10 +181,10 @@ public final class Checker implements FirmLanes {
     }
 
     /** A full job takes this thread 10 ms to file, so it goes in slices and ticks pass between them. */
-    private void finish(Iterator<CheckedBatch> batches, boolean full) {
+    private void finish(Iterator<CheckedBatch> batches, Load load) {
         for (int filed = 0; batches.hasNext(); ) {
             if (filed >= self.host().threshold(Threshold.SLICE)) {
-                self.host().after(Duration.ZERO, () -> finish(batches, full));
+                self.host().after(Duration.ZERO, () -> finish(batches, load));
                 return;
             }
             CheckedBatch batch = batches.next();
@@ -187,13 +198,14 @@ public final class Checker implements FirmLanes {
             }
         }
         jobs--;
+        load.broughtBack.forEach((body, disk) -> self.heapSpace().keep(body, disk, false));
         restampWholeLanes();
         // During bidding the word goes with a tick, in its packet.
         if (awaited.getAsBoolean()) {
             vouchers.tell();
         }
         // After a small job, what has arrived since is smaller still: it waits for the next tick to be worth a job.
-        if (full || awaited.getAsBoolean()) {
+        if (load.isFull() || awaited.getAsBoolean()) {
             advance();
         }
         onChange.run();

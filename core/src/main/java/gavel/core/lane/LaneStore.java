@@ -14,9 +14,11 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Promise;
 import gavel.protocol.lane.StoredBatch;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +51,13 @@ public record LaneStore(Store store, Digest auction) {
     /** One of the {@link SpareBatches}, and the room that it takes. */
     public record Spare(Promise promise, int weight) {}
 
+    /** What a start needs of a certified batch. */
+    public record Head(BatchHeader header, Digest digest, int withdrawals) {}
+
+    /** A run of the {@link HeaderIndex}. */
+    public record Heads(List<Head> run) {}
+
+    private static final Table<Heads> HEADERS = new Table<>("headers", Heads.class);
     private static final Table<Spare> SPARES = new Table<>("spare", Spare.class);
     private static final Table<StoredBatch> SPARE_BATCHES = new Table<>("spare-batch", StoredBatch.class);
     private static final Table<Findings> FINDINGS = new Table<>("well-signed", Findings.class);
@@ -155,10 +164,26 @@ public record LaneStore(Store store, Digest auction) {
         BATCHES.scan(store, visitor::accept, auction);
     }
 
-    /** The same for one owner's lanes. */
-    void scanBatchesOf(int owner, Consumer<StoredBatch> visitor) {
+    /** The same for one owner's lanes, without the batches up to these numbers. */
+    void scanBatchesAbove(int owner, Map<LaneId, Integer> skipped, Consumer<StoredBatch> visitor) {
         LaneStoreV1.BATCHES.scan(store, visitor::accept, auction, owner);
-        BATCHES.scan(store, visitor::accept, auction, owner);
+        List<Store.Gap> gaps = skipped.keySet().stream()
+                .filter(lane -> lane.owner() == owner)
+                .sorted()
+                .map(lane -> new Store.Gap(
+                        BATCHES.key(auction, lane), BATCHES.key(auction, lane, skipped.getOrDefault(lane, 0) + 1)))
+                .toList();
+        store.scanAround(
+                BATCHES.key(auction, owner), gaps, (_, bytes) -> visitor.accept(Wire.decode(Batch.class, bytes)));
+    }
+
+    void putHeaders(List<Head> run) {
+        BatchHeader first = run.getFirst().header();
+        HEADERS.put(store, new Heads(run), auction, first.lane(), first.number());
+    }
+
+    void scanHeaders(int owner, Consumer<List<Head>> visitor) {
+        HEADERS.scan(store, heads -> visitor.accept(heads.run()), auction, owner);
     }
 
     public LaneStoreV1 v1() {

@@ -1,12 +1,13 @@
 package gavel.core.lane;
 
+import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
-import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Completes the {@link LeafIndex} of the batches that were stored before a start, in slices, so that votes need not wait
+ * Completes the {@link LeafIndex} of the batches that were stored before a start, on a worker, so that votes need not wait
  * for it. It only saves copies their room, so it is of no use after bidding.
  */
 public final class LateIndex {
@@ -30,8 +31,17 @@ public final class LateIndex {
     private void step() {
         working = !replica.leaves().isWhole() && open.getAsBoolean();
         if (working) {
-            replica.leaves().catchUp(self.host().threshold(Threshold.SLICE), replica::isDependable);
-            self.host().after(Duration.ZERO, this::step);
+            List<Held> batches = replica.leaves().nextUnindexed(self.host().threshold(Threshold.CHECKER_JOB));
+            self.host()
+                    .work(
+                            Host.Priority.NORMAL,
+                            () -> batches.stream()
+                                    .map(batch -> batch.entries().tree())
+                                    .toList(),
+                            trees -> {
+                                trees.forEach(tree -> replica.leaves().catchUp(tree, replica::isDependable));
+                                step();
+                            });
         }
     }
 }

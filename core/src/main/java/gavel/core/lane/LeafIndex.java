@@ -1,22 +1,22 @@
 package gavel.core.lane;
 
-import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds an entry by its very bytes among all the batches that this process holds, so that a client's second copy costs
- * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It takes
- * 10 to 18 bytes an entry, and grows in small steps so that no insertion stalls its thread.
+ * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It keeps
+ * 104 bits of each leaf, so it never reads an entry, and nobody can make one that passes for another's. It grows in small steps so that no insertion stalls its thread.
  */
 public final class LeafIndex {
     private static final int PART_BITS = 8;
@@ -39,6 +39,9 @@ public final class LeafIndex {
     }
 
     private final long salt;
+    /** By serial number: the first word of the leaf. */
+    private final PagedRows words;
+
     private final List<Run> runs = new ArrayList<>();
 
     /** Open addressing. A cell is 32 bits of the leaf's hash over the entry's serial number, which is never 0. */
@@ -52,7 +55,8 @@ public final class LeafIndex {
     private boolean hasRemoved;
 
     /** @param salt secret from bidders, who could otherwise grind leaves that collide */
-    LeafIndex(long salt) {
+    LeafIndex(long salt, PagedRows.Overflow overflow) {
+        this.words = new PagedRows(1, overflow);
         this.salt = salt;
     }
 
@@ -63,7 +67,7 @@ public final class LeafIndex {
      */
     void add(Held batch, MerkleTree tree, long nowNs, Predicate<Held> stays) {
         if (tree.count() > 0) {
-            index(append(batch, nowNs), tree::leaf, stays);
+            index(append(batch, nowNs), tree, stays);
         }
     }
 
@@ -79,12 +83,22 @@ public final class LeafIndex {
         return unindexed.isEmpty();
     }
 
-    /** Indexes about so many of the entries that were left for later. */
-    void catchUp(int entries, Predicate<Held> stays) {
-        for (int done = 0; done < entries && !unindexed.isEmpty(); ) {
-            Run run = unindexed.removeLast();
-            index(run, run.batch.entries()::leaf, stays);
-            done += run.batch.header().count();
+    /** The next of the batches that were left for later, with about so many entries. */
+    List<Held> nextUnindexed(int entries) {
+        List<Held> next = new ArrayList<>();
+        int taken = 0;
+        for (Iterator<Run> left = unindexed.descendingIterator(); taken < entries && left.hasNext(); ) {
+            next.add(left.next().batch);
+            taken += next.getLast().header().count();
+        }
+        return next;
+    }
+
+    /** Indexes the first of those, whose tree this is. */
+    void catchUp(MerkleTree tree, Predicate<Held> stays) {
+        Run run = unindexed.removeLast();
+        if (!run.isRemoved) {
+            index(run, tree, stays);
         }
     }
 
@@ -92,16 +106,18 @@ public final class LeafIndex {
         Run run = new Run(nextSerial, nowNs, batch);
         runs.add(run);
         nextSerial += batch.header().count();
+        words.growTo(nextSerial);
         return run;
     }
 
-    private void index(Run run, IntFunction<Digest> leaves, Predicate<Held> stays) {
-        Entries entries = run.isRemoved ? Entries.NONE : run.batch.entries();
-        for (int i = 0; i < entries.count(); i++) {
-            long hash = hash(leaves.apply(i));
+    private void index(Run run, MerkleTree tree, Predicate<Held> stays) {
+        for (int i = 0; i < tree.count(); i++) {
+            Digest leaf = tree.leaf(i);
+            words.set(run.first + i, 0, leaf.w0());
+            long hash = hash(leaf);
             int which = partOf(hash);
             long[] part = parts[which];
-            int at = probe(part, (int) hash, entries, i);
+            int at = probe(part, (int) hash, leaf);
             Location earlier = part[at] == 0 ? null : locate((int) part[at]);
             if (earlier == null || !stays.test(earlier.batch())) {
                 partSizes[which] += part[at] == 0 ? 1 : 0;
@@ -130,25 +146,21 @@ public final class LeafIndex {
         return runs.subList(skipped, runs.size()).stream().map(run -> run.batch).toList();
     }
 
-    /** Where the only entry of {@code entry} is, given its leaf. */
-    public Optional<Location> find(Digest leaf, Entries entry) {
+    public Optional<Location> find(Digest leaf) {
         long hash = hash(leaf);
         long[] part = parts[partOf(hash)];
-        long cell = part[probe(part, (int) hash, entry, 0)];
+        long cell = part[probe(part, (int) hash, leaf)];
         return Optional.ofNullable(cell == 0 ? null : locate((int) cell));
     }
 
     /** The cell that has this entry, or one that is free for it. */
-    private int probe(long[] part, int hash, Entries entries, int index) {
+    private int probe(long[] part, int hash, Digest leaf) {
         for (int at = hash & (part.length - 1); ; at = (at + 1) & (part.length - 1)) {
             if (part[at] == 0) {
                 return at;
             }
-            if ((int) (part[at] >>> Integer.SIZE) == hash) {
-                Location found = locate((int) part[at]);
-                if (found == null || found.batch().entries().isSame(found.index(), entries, index)) {
-                    return at;
-                }
+            if ((int) (part[at] >>> Integer.SIZE) == hash && words.get((int) part[at], 0) == leaf.w0()) {
+                return at;
             }
         }
     }

@@ -35,6 +35,7 @@ public final class Replica {
     private final SharedHeap heap;
     private final LaneStore disk;
     private final SpareBatches spares;
+    private final HeaderIndex headers;
     private final VoteCollector votes;
     private final LeafIndex leaves;
     /** In order of their ids. */
@@ -55,9 +56,10 @@ public final class Replica {
         this.heap = heap;
         this.auction = auction;
         this.disk = new LaneStore(self.store(), auction);
+        this.headers = new HeaderIndex(self, disk);
         this.spares = new SpareBatches(self, disk);
         this.votes = new VoteCollector(self.cluster());
-        this.leaves = new LeafIndex(self.host().random().nextLong());
+        this.leaves = new LeafIndex(self.host().random().nextLong(), self.heapSpace());
         this.leftToLoad = heap.mostToLoad();
         load();
     }
@@ -260,6 +262,9 @@ public final class Replica {
                             : lane.certificates().all())
                     : bundle(unsaved.stream().filter(this::isWorthSaving).toList());
             disk.put(new LaneStore.Page(nextPage++, bundle, claims(), ackedNs));
+            if (!ended && cut == null) {
+                lanes.forEach(headers::extend);
+            }
             unsaved.clear();
             changed = false;
         }
@@ -341,12 +346,20 @@ public final class Replica {
                                 self.validator(), Math.max(1, self.boots().of(self.validator()))));
     }
 
+    private void loadIndexed(Held batch) {
+        leftToLoad -= batch.weight() - batch.withdrawals();
+        if (leftToLoad >= 0) {
+            leaves.addForLater(batch, self.host().monotonicNs());
+            lane(batch.lane()).hold(batch);
+        }
+    }
+
     /** One that does not fit stays on disk, unless it tells its lane's size or may be the record of a vote in flight. */
     private void load(StoredBatch stored) {
         stored.carried().certificates(self.cluster()).forEach(this::certify);
         Held batch = new Held(stored, stored.id());
         int aboveTip = batch.number() - lane(batch.lane()).height();
-        leftToLoad -= batch.weight();
+        leftToLoad -= batch.weight() - batch.withdrawals();
         if (leftToLoad >= 0 || (aboveTip >= 0 && aboveTip <= Lane.WINDOW)) {
             self.heapSpace().keep(batch.body(), disk.entriesOf(batch.id()), true);
             long nowNs = self.host().monotonicNs();
@@ -367,9 +380,13 @@ public final class Replica {
         // Before the batches: one that was fetched may have another signature than its promise.
         disk.scanPromises(promise -> lane(promise.batch().lane()).promise(promise));
         disk.v1().tips(self.cluster()).forEach(this::certify);
-        IntStream.rangeClosed(1, self.cluster().size())
-                .filter(heap::loads)
-                .forEach(owner -> disk.scanBatchesOf(owner, this::load));
+        IntStream.rangeClosed(1, self.cluster().size()).filter(heap::loads).forEach(owner -> {
+            if (heap.readsEveryBatch()) {
+                disk.scanBatchesAbove(owner, Map.of(), this::load);
+            } else {
+                headers.load(owner, this::loadIndexed, this::load);
+            }
+        });
         disk.v1().scanPromises(promise -> lane(promise.batch().lane()).promise(promise));
         if (!pages.isEmpty()) {
             pages.getLast().claims().forEach(this::claim);

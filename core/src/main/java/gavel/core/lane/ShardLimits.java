@@ -40,11 +40,20 @@ public final class ShardLimits {
     /** What any message counts as. */
     static final int MESSAGE_COST = 200;
 
-    /** An entry's rows and cells in the tables, or else its cells and those of its withdrawals. See {@code HeapSpace}. */
+    /** What stays on the heap of an entry and its withdrawals, once {@code HeapSpace} has moved their rows out. */
     private static final int HEAP_BYTES_PER_ENTRY = 300;
 
-    /** The entry itself with its slot, and about as much again for the collector to work in. */
-    private static final int HEAP_BYTES_PER_BODY = 800;
+    /** An entry's rows and cells while all of them are on the heap. */
+    private static final int HEAP_BYTES_PER_ROW = 400;
+
+    /** The entry itself with its slot, and some room for the collector to move it. */
+    private static final int HEAP_BYTES_PER_BODY = 480;
+
+    /** How full the rows may make the heap. The rest is for the tally, the clients and the collector. */
+    private static final int PERCENT_FOR_ROWS = 65;
+
+    /** The same with the entries, which become garbage as they leave. It is just more than a standard day takes. */
+    private static final int PERCENT_WITH_BODIES = 55;
 
     private static final int LIVE_BYTES_PER_ENTRY = 280;
 
@@ -70,10 +79,22 @@ public final class ShardLimits {
         return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
     }
 
-    /** How many entries the heap keeps whole, when so much is left of its limit. */
-    public static int entriesOnHeap(long heapBytes, int left) {
-        return (int)
-                ((workingBytes(heapBytes) / 2 + (long) HEAP_BYTES_PER_ENTRY * Math.max(0, left)) / HEAP_BYTES_PER_BODY);
+    /** How many entries the heap keeps whole, when the auctions in memory weigh so much. */
+    public static int entriesOnHeap(long heapBytes, int weight) {
+        long bytes = workingBytes(heapBytes) / 4 + Math.max(0, leftByRows(heapBytes, weight, PERCENT_WITH_BODIES));
+        return Math.clamp(bytes / HEAP_BYTES_PER_BODY, 0, Integer.MAX_VALUE);
+    }
+
+    /** How many pages of rows then leave the heap for each new one. Past the limit they make room for the withdrawals' cells. */
+    public static int pagesToMove(long heapBytes, int weight) {
+        if (leftByRows(heapBytes, weight, PERCENT_FOR_ROWS) > 0) {
+            return 0;
+        }
+        return weight < entriesIn(heapBytes) ? 1 : 2;
+    }
+
+    private static long leftByRows(long heapBytes, int weight, int percent) {
+        return (heapBytes - workingBytes(heapBytes)) / 100 * percent - (long) HEAP_BYTES_PER_ROW * weight;
     }
 
     /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */

@@ -18,6 +18,11 @@ public interface SharedHeap {
         return true;
     }
 
+    /** Whether they are read whole, to see which are there, and not taken from the index of their headers. */
+    default boolean readsEveryBatch() {
+        return false;
+    }
+
     /** How much of those fits, in entries. A larger heap may have stored them. */
     default int mostToLoad() {
         return Integer.MAX_VALUE;

@@ -72,6 +72,11 @@ final class Reopening {
         }
 
         @Override
+        public boolean readsEveryBatch() {
+            return true;
+        }
+
+        @Override
         public int mostToLoad() {
             return room.mostToLoad();
         }

@@ -20,7 +20,7 @@ class HeapSpaceTest {
         Entries bid = Batches.bid(5);
         Batch batch = Batches.first(bid);
         bench.makeFirm(batch, 5);
-        bench.self.heapSpace().resize(0, true);
+        bench.self.heapSpace().resize(0, 0);
         bench.run(100);
         assertThat(bench.lanes.heldBatches(0).getFirst().entries())
                 .isEqualTo(bid)
@@ -37,7 +37,7 @@ class HeapSpaceTest {
         HeapSpace space = new HeapSpace(new ManualHost());
         SlotTable table = new SlotTable(1, 7, space);
         for (int row = 0; row < 10_000; row++) {
-            space.resize(0, row > 3_000);
+            space.resize(0, row / 3_000);
             table.set(table.add(new Digest(row, 1, 2, 3)), 0, -row);
         }
         assertThat(IntStream.range(0, 10_000))

@@ -30,8 +30,8 @@ class LateIndexTest {
         Bench later = bench.restarted();
         Replica replica = new Replica(later.self, AUCTION, later.heap);
 
-        assertThat(replica.leaves().find(recent.leaf(0), recent)).isPresent();
-        assertThat(replica.leaves().find(old.leaf(0), old)).isEmpty();
+        assertThat(replica.leaves().find(recent.leaf(0))).isPresent();
+        assertThat(replica.leaves().find(old.leaf(0))).isEmpty();
         assertThat(later.lanes.deposits().holdsCopy(old)).isTrue();
 
         later.run(200);

@@ -213,11 +213,15 @@ public final class Database implements AutoCloseable {
     }
 
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        scan(prefix, end(prefix), visitor);
+    }
+
+    void scan(byte[] from, byte[] to, BiConsumer<byte[], byte[]> visitor) {
         read(() -> {
-            try (Slice end = new Slice(end(prefix));
+            try (Slice end = new Slice(to);
                     ReadOptions how = new ReadOptions().setIterateUpperBound(end);
                     RocksIterator rows = rocks.newIterator(how)) {
-                for (rows.seek(prefix); rows.isValid(); rows.next()) {
+                for (rows.seek(from); rows.isValid(); rows.next()) {
                     visitor.accept(rows.key(), rows.value());
                 }
                 rows.status();

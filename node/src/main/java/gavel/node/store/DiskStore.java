@@ -148,8 +148,18 @@ public final class DiskStore implements Store, AutoCloseable {
 
     @Override
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+        scanAround(prefix, List.of(), visitor);
+    }
+
+    @Override
+    public void scanAround(byte[] prefix, List<Gap> gaps, BiConsumer<byte[], byte[]> visitor) {
         try {
-            database.scan(prefix, visitor);
+            byte[] from = prefix;
+            for (Gap gap : gaps) {
+                database.scan(from, gap.from(), visitor);
+                from = gap.to();
+            }
+            database.scan(from, Database.end(prefix), visitor);
         } catch (StoreException e) {
             throw failed(e);
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.core.host.Peer;
+import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
@@ -107,6 +108,34 @@ class StoreTest {
             assertThat(lastBytes(store, 254)).containsExactly(0, 127, 128, 255);
             assertThat(lastBytes(store, 255)).containsExactly(7);
             assertThat(store.get(new byte[] {1})).isPresent();
+        }
+    }
+
+    @Test
+    void aScanLeavesOutItsGaps() throws Exception {
+        try (DiskStore store = open()) {
+            IntStream.range(0, 8).forEach(row -> store.put(key(1, row), new byte[] {(byte) row}));
+            store.put(key(2, 0), new byte[] {9});
+            sync(store);
+            List<Integer> seen = new ArrayList<>();
+            store.scanAround(
+                    new byte[] {0, 1},
+                    List.of(new Store.Gap(key(1, 0), key(1, 2)), new Store.Gap(key(1, 4), key(1, 7))),
+                    (_, value) -> seen.add((int) value[0]));
+            assertThat(seen).containsExactly(2, 3, 7);
+        }
+    }
+
+    @Test
+    void scratchMemoryIsZeroedAndApartAndLeavesNoFile() {
+        try (DiskStore store = open()) {
+            var pages = IntStream.range(0, 10)
+                    .mapToObj(page -> store.scratch(100_000).put(99_999, page))
+                    .toList();
+            assertThat(IntStream.range(0, 10))
+                    .allMatch(page ->
+                            pages.get(page).get(0) == 0 && pages.get(page).get(99_999) == page);
+            assertThat(data.store(cluster).resolve("scratch")).doesNotExist();
         }
     }
 

@@ -11,7 +11,12 @@ public final class PagedRows {
         Overflow NONE = new Overflow() {};
 
         default boolean isNeeded() {
-            return false;
+            return pagesToMove() > 0;
+        }
+
+        /** How many pages leave the heap for each that is added. */
+        default int pagesToMove() {
+            return 0;
         }
 
         /** So many zeros. */
@@ -34,11 +39,11 @@ public final class PagedRows {
         this.overflow = overflow;
     }
 
-    /** Adds rows of zeros until it has this one. In a full heap two pages leave for each that comes, since other things grow too. */
+    /** Adds rows of zeros until it has this one.  */
     public void growTo(int row) {
         while (row >> PAGE_BITS >= pages.size()) {
             pages.add(LongBuffer.allocate(columns << PAGE_BITS));
-            for (int moved = 0; moved < 2 && firstOnHeap < pages.size() && overflow.isNeeded(); moved++) {
+            for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pages.size(); moved++) {
                 LongBuffer page = pages.get(firstOnHeap);
                 pages.set(firstOnHeap++, overflow.allocate(page.capacity()).put(page));
             }

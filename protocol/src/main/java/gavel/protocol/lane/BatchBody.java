@@ -3,6 +3,8 @@ package gavel.protocol.lane;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.lang.ref.WeakReference;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,39 +22,30 @@ public final class BatchBody {
         }
     }
 
-    /** What it reads stays until the next collection, so a loop over a batch's entries reads them once. */
-    private static final class OnDisk implements Supplier<Contents> {
-        private final Supplier<Entries> disk;
-        private @Nullable WeakReference<Contents> lastRead;
-
-        OnDisk(Supplier<Entries> disk) {
-            this.disk = disk;
-        }
-
-        @Override
-        public synchronized Contents get() {
-            Contents contents = lastRead == null ? null : lastRead.get();
-            if (contents == null) {
-                contents = new Contents(disk.get());
-                lastRead = new WeakReference<>(contents);
-            }
-            return contents;
-        }
-    }
-
     private final BatchHeader header;
-    private volatile Supplier<Contents> contents;
+    private volatile @Nullable Contents inMemory;
+    private @Nullable Supplier<Entries> disk;
+
+    /** What was read stays until the next collection, so a loop over a batch's entries reads them once. */
+    private @Nullable WeakReference<Contents> lastRead;
 
     public BatchBody(BatchHeader header, Entries entries) {
-        Contents inMemory = new Contents(entries);
         this.header = header;
-        this.contents = () -> inMemory;
+        this.inMemory = new Contents(entries);
     }
 
     /** For a caller that has the slots already, 32 bytes for each entry. */
     public BatchBody(BatchHeader header, Entries entries, byte[] slots) {
         this(header, entries);
-        contents.get().slots = slots;
+        contents().slots = slots;
+    }
+
+    public static BatchBody onDisk(BatchHeader header, Supplier<Entries> disk) {
+        BatchBody body = new BatchBody(header, Entries.NONE);
+        if (header.count() > 0) {
+            body.leaveOn(disk);
+        }
+        return body;
     }
 
     public BatchHeader header() {
@@ -60,12 +53,12 @@ public final class BatchBody {
     }
 
     public Entries entries() {
-        return contents.get().entries;
+        return contents().entries;
     }
 
     /** 32 bytes for each entry. They are hashed when they are first asked for. */
     public byte[] slots() {
-        Contents known = contents.get();
+        Contents known = contents();
         byte[] slots = known.slots;
         if (slots == null) {
             slots = new byte[known.entries.count() * Digest.SIZE];
@@ -78,8 +71,35 @@ public final class BatchBody {
     }
 
     /** Frees the memory. From now on {@code disk} gives the entries, on any thread. */
-    public void leaveOn(Supplier<Entries> disk) {
-        contents = new OnDisk(disk);
+    public synchronized void leaveOn(Supplier<Entries> disk) {
+        this.disk = disk;
+        inMemory = null;
+    }
+
+    /** Undoes that, and returns where the entries had been left. */
+    public synchronized Optional<Supplier<Entries>> bringBack() {
+        inMemory = contents();
+        Optional<Supplier<Entries>> source = Optional.ofNullable(disk);
+        disk = null;
+        lastRead = null;
+        return source;
+    }
+
+    private Contents contents() {
+        Contents contents = inMemory;
+        return contents == null ? read() : contents;
+    }
+
+    private synchronized Contents read() {
+        if (disk == null) {
+            return Objects.requireNonNull(inMemory);
+        }
+        Contents contents = lastRead == null ? null : lastRead.get();
+        if (contents == null) {
+            contents = new Contents(disk.get());
+            lastRead = new WeakReference<>(contents);
+        }
+        return contents;
     }
 
     /** A header has the root of its entries. */
