@@ -135,7 +135,10 @@ export class Sealer {
   read({ bytes }: Entry): { amountCents: bigint; megawatts: number } | undefined {
     const header = bytes.subarray(0, U_AT);
     const { u, k } = this.envelopes.pair(this.randomness(header));
-    const plaintext = masked(bytes.subarray(BODY_AT, PROOF_AT), hash("body-mask", this.bidKey(header, u, k), u));
+    const plaintext = masked(
+      bytes.subarray(BODY_AT, PROOF_AT),
+      hash("body-mask", this.bidKey(header, u, k), u.subarray(0, 4)),
+    );
     const fields = new DataView(plaintext.buffer);
     const [amountCents, megawatts] = [fields.getBigUint64(0), fields.getBigUint64(8)];
     const opens = equalBytes(u, bytes.subarray(U_AT, BODY_AT)) && equalBytes(plaintext.subarray(16), PADDING);
@@ -205,7 +208,7 @@ export class Sealer {
 
   private seal(header: Uint8Array, plaintext: Uint8Array, r: bigint, random: Random): Entry {
     const { u, k } = this.envelopes.pair(r);
-    const body = masked(plaintext, hash("body-mask", this.bidKey(header, u, k), u));
+    const body = masked(plaintext, hash("body-mask", this.bidKey(header, u, k), u.subarray(0, 4)));
     const front = concatBytes(header, u, body);
     const label = hash("label-bid", slotOf(this.auction, this.shard, front));
     return this.sign(front, concatBytes(this.envelopes.prove(label, u, body, r, scalar(random(64))), NO_LINK));

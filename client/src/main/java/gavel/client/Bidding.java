@@ -8,6 +8,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.tally.Summary;
@@ -35,6 +36,7 @@ public final class Bidding {
     private final int shard;
     private final Links links;
     private final HttpErrands errands;
+    private final LinkedSends linked;
 
     /** What was sent since the last request, and so no more than the caller already holds in memory. */
     private List<Parcel> queued = new ArrayList<>();
@@ -47,6 +49,7 @@ public final class Bidding {
         this.shard = shard;
         this.links = client.links(shard);
         this.errands = new HttpErrands(client, auction, closeNs, shard);
+        this.linked = new LinkedSends(links.loop()::execute);
         links.loop().execute(() -> links.expect(closeNs));
     }
 
@@ -77,6 +80,23 @@ public final class Bidding {
     /** The same for new values of lines that have a bid. These take turns with the account's first bids, however many wait. */
     public List<CompletableFuture<Fate>> sendChanges(Entries entries) {
         return send(entries, true);
+    }
+
+    /**
+     * Sends entries from {@link Sealer#prepare}. Each bid that is not signed yet gets a link to an earlier one that was sent
+     * this way and has its receipt, which spares the validators most of its opening. So keep one of these for a whole auction.
+     */
+    public List<CompletableFuture<Fate>> send(List<Prepared> entries) {
+        return linked.send(entries, this::send);
+    }
+
+    public List<CompletableFuture<Fate>> sendChanges(List<Prepared> entries) {
+        return linked.send(entries, this::sendChanges);
+    }
+
+    /** Links and signs them now, and gives the bytes that {@link #send(List)} will send, so that they can be stored first. */
+    public Entries sign(List<Prepared> entries) {
+        return linked.sign(entries);
     }
 
     private List<CompletableFuture<Fate>> send(Entries entries, boolean changes) {

@@ -43,12 +43,13 @@ public final class LocalRehearsal {
             Path scratch,
             int shards,
             boolean ownConnections,
+            boolean noLinks,
             List<String> jvmFlags,
             Room room,
             Consumer<String> progress)
             throws Exception {
         try (ScratchFolder work = new ScratchFolder(scratch)) {
-            Plan.Choices choices = new Plan.Choices(shards, 1, ownConnections, CLOCK_SLACK_MS, jvmFlags);
+            Plan.Choices choices = new Plan.Choices(shards, 1, ownConnections, noLinks, CLOCK_SLACK_MS, jvmFlags);
             Plan plan = Plan.create(workload, work.dir().resolve("plan"), choices, Addresses.loopback());
             requireRoom(room, plan, shards, progress);
             Files.createDirectories(out);

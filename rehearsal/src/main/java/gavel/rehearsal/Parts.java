@@ -227,7 +227,13 @@ public final class Parts implements AutoCloseable {
             throw new IllegalArgumentException("the plan's slices are 0 to " + (count - 1) + ", not " + index);
         }
         return new LoadHost(
-                plan.workload(), cluster, traders, index, count, plan.settings().ownConnections());
+                plan.workload(),
+                cluster,
+                traders,
+                index,
+                count,
+                plan.settings().ownConnections(),
+                plan.settings().noLinks());
     }
 
     DayRecord replay(LoadHost load, Listing listing, DayClock clock, FaultPlan faults, Future<?> faultsDone)

@@ -42,6 +42,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
             long bids,
             int loadHosts,
             boolean ownConnections,
+            boolean noLinks,
             long clockSlackMs,
             List<String> jvmFlags,
             String accountSeed) {
@@ -53,7 +54,13 @@ public record Plan(Path dir, Settings settings, Workload workload) {
     }
 
     /** What a person chooses of a rehearsal, beyond its workload. */
-    public record Choices(int shards, int loadHosts, boolean ownConnections, long clockSlackMs, List<String> jvmFlags) {
+    public record Choices(
+            int shards,
+            int loadHosts,
+            boolean ownConnections,
+            boolean noLinks,
+            long clockSlackMs,
+            List<String> jvmFlags) {
         public Choices {
             if (loadHosts < 1 || clockSlackMs < 0) {
                 throw new IllegalArgumentException(
@@ -93,6 +100,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
                         bids,
                         choices.loadHosts(),
                         choices.ownConnections(),
+                        choices.noLinks(),
                         choices.clockSlackMs(),
                         choices.jvmFlags(),
                         HexFormat.of().formatHex(seed)));

@@ -164,6 +164,7 @@ class RehearsalTest {
                 dir.resolve("scratch"),
                 1,
                 ownConnections,
+                false,
                 List.of(),
                 room,
                 _ -> {});

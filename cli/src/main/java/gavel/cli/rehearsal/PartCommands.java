@@ -75,8 +75,8 @@ final class PartCommands {
         protected Exit run() throws Exception {
             Function<Peer, Endpoint> addresses =
                     Addresses.spread(hosts, port, Workload.read(workload).day().validators());
-            Plan.Choices choices =
-                    new Plan.Choices(options.shards, loadHosts, options.ownConnections, clockSlackMs, options.jvmFlags);
+            Plan.Choices choices = new Plan.Choices(
+                    options.shards, loadHosts, options.ownConnections, options.noLinks, clockSlackMs, options.jvmFlags);
             Plan plan = Plan.create(workload, dir, choices, noCeremony ? addresses : Addresses.loopback());
             if (!noCeremony) {
                 plan.holdCeremony(_ -> true);

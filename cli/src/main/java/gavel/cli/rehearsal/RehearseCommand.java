@@ -56,6 +56,7 @@ public final class RehearseCommand extends VerdictAction {
                 scratch,
                 options.shards,
                 options.ownConnections,
+                options.noLinks,
                 options.jvmFlags,
                 Room.here(),
                 this::note));

@@ -12,6 +12,9 @@ final class RunOptions {
     @Option(names = "--own-connections", description = "Give each account its own client and TLS connections.")
     boolean ownConnections;
 
+    @Option(names = "--no-links", description = "Send every bid without a key link, so that each needs shares.")
+    boolean noLinks;
+
     @Option(
             names = "--jvm-flag",
             paramLabel = "FLAG",

@@ -152,7 +152,7 @@ public final class Exporter {
                 lanes.stream().mapToLong(lane -> chunks(lane).size()).sum());
         List<List<CheckedBatch>> checked =
                 lanes.stream().map(lane -> Lane.check(lane, Progress.NONE)).toList();
-        Heads heads = HeadTable.of(checked, day.auction().bidders()::isBarred).heads();
+        Heads heads = HeadTable.of(checked, day.auction().bidders()::isBarred).finalHeads();
         for (List<CheckedBatch> lane : checked) {
             LaneId id = lane.getFirst().batch().header().lane();
             int length = heads.length(id);

@@ -66,6 +66,7 @@ public final class Admission {
     private final Ticker ticker;
     private final Suspects suspects;
     private final EntryQueue queue;
+    private boolean swamped;
 
     public Admission(
             Self self,
@@ -123,6 +124,9 @@ public final class Admission {
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
                         .flatMap(Obstacle::of)
                         .or(() -> obstacle)
+                        .or(() -> swamped && !entry.isWithdrawal(0)
+                                ? Obstacle.busy(Busy.UNSHARED_HEADS)
+                                : Optional.empty())
                         .or(() -> allotment
                                 .earlyObjection(source.account(), entry, slot)
                                 .flatMap(Obstacle::of))
@@ -130,6 +134,11 @@ public final class Admission {
             }
         }
         advance();
+    }
+
+    /** While the opening is, only withdrawals are taken. */
+    public void setSwamped(boolean swamped) {
+        this.swamped = swamped;
     }
 
     /** Refuses what waits if it cannot go on, and otherwise sees that it does. */

@@ -258,6 +258,13 @@ public final class Lanes {
         book.withdraw(lots);
     }
 
+    /** See {@link Admission#setSwamped}. */
+    public void setSwamped(boolean swamped) {
+        if (owner != null) {
+            owner.admission().setSwamped(swamped);
+        }
+    }
+
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         if (owner != null && open.getAsBoolean()) {

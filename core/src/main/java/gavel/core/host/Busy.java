@@ -18,7 +18,8 @@ public enum Busy {
     LANE_STALLED,
     /** The disk does not answer. */
     DISK_STALLED,
-
+    /** More bids are waiting for shares than could be opened in time. */
+    UNSHARED_HEADS,
     /** It was to be refused for another reason, which a quorum did not confirm in time. */
     UNCONFIRMED_REFUSAL,
     /** It came after the close, and too many others wait for the cut or for a search of the rows. */

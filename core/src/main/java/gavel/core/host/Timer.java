@@ -168,6 +168,8 @@ public enum Timer {
     OPENING_ROUND(ofMillis(20)),
     /** Between the jobs that look for heads during bidding. Each ends with a copy of a bit for every entry. */
     BETWEEN_FILINGS(ofMillis(100)),
+    /** The least that a chunk waits for links to its heads, and how often a quiet process looks for those that are due. */
+    LINK_WAIT(ofSeconds(1)),
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
     LAST_SECONDS(ofSeconds(5)),
     /**

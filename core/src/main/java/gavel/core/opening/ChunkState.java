@@ -9,6 +9,7 @@ import gavel.crypto.tdh2.KeyCheck;
 import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.Heads;
 import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.OpenedHeads;
 import gavel.protocol.opening.Places;
@@ -62,6 +63,7 @@ final class ChunkState {
     /** A bit for each validator whose turn to open it comes before this one's. */
     final long ahead;
 
+    /** Since when it has been due for a combination. */
     long foundNs;
 
     private Stage stage = new Uncombined();
@@ -80,6 +82,15 @@ final class ChunkState {
 
     Stage stage() {
         return stage;
+    }
+
+    int headCount(Heads heads) {
+        return source.size() - heads.needless(id).count();
+    }
+
+    /** Where under a quarter of the entries carry a link, few will get one either. */
+    boolean expectsLinks(Heads heads) {
+        return 4 * heads.linksIn(id) >= source.size();
     }
 
     boolean isCombined() {

@@ -13,7 +13,6 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Heads;
 import gavel.protocol.opening.Opened;
-import gavel.protocol.opening.OpenedHeads;
 import gavel.protocol.opening.Run;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -23,8 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the firm lanes and the reserves into chunks. Shares are made only of these and of what {@link LaneEnds}
@@ -42,6 +40,9 @@ final class Chunks {
     private final Map<ChunkId, ChunkState> uncombined = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> locked = new LinkedHashMap<>();
     private final Map<ChunkId, Workings> begun = new HashMap<>();
+    private final Deferral deferral;
+    private List<ChunkState> newlyOpen = new ArrayList<>();
+    private @Nullable Heads seen;
     private boolean foundAll;
 
     Chunks(Self self, Auction auction, FirmLanes lanes, HeadFinder finder, Turns turns, boolean seesEveryLane) {
@@ -51,13 +52,15 @@ final class Chunks {
         this.auction = auction;
         this.lanes = lanes;
         this.turns = turns;
+        this.deferral = new Deferral(self, auction.listing().closeNs());
     }
 
     /** The chunks that have become whole since the last call. */
     List<ChunkState> discover() {
-        if (foundAll) {
+        if (foundAll || (finder.heads().equals(seen) && !turns.hurried())) {
             return List.of();
         }
+        seen = finder.heads();
         List<ChunkState> fresh = new ArrayList<>();
         Digest id = auction.id();
         List<Ciphertext> reserves = self.shard() == 0 ? auction.reserves() : List.of();
@@ -75,8 +78,27 @@ final class Chunks {
                 fresh.add(add(chunk, Run.ofBids(id, chunk, firm, length), stampNs));
             }
         }
+        deferral.takeExcess(finder.heads()).forEach(this::makeDue);
         foundAll = finder.isFinal();
         return fresh;
+    }
+
+    /** Ends the wait of the chunks that were held back for long enough. */
+    void releaseDue() {
+        deferral.takeDue(turns.closed()).forEach(this::makeDue);
+    }
+
+    /** Those that are held back are too few to count. */
+    boolean hasMoreUncombinedHeadsThan(long limit) {
+        return (long) uncombined.size() * ChunkId.MAX_SIZE > limit
+                && uncombined.values().stream()
+                                .mapToLong(state -> state.headCount(finder.heads()))
+                                .sum()
+                        > limit;
+    }
+
+    boolean holdsAnyBack() {
+        return !deferral.isEmpty();
     }
 
     /** Each lane's first chunk that is not whole yet. */
@@ -107,7 +129,6 @@ final class Chunks {
         for (ChunkState state : List.copyOf(locked.values())) {
             if (state.stage() instanceof Locked held && !fits(held.combination())) {
                 move(state, new Uncombined());
-                state.foundNs = self.host().monotonicNs();
             }
         }
     }
@@ -116,7 +137,7 @@ final class Chunks {
         return Optional.ofNullable(found.get(id));
     }
 
-    /** The chunks that have no combination yet, oldest first. It is a live view. */
+    /** The chunks that are due for a combination, oldest first. It is a live view. */
     Collection<ChunkState> uncombined() {
         return uncombined.values();
     }
@@ -135,26 +156,32 @@ final class Chunks {
         state.source.forgetWork();
         uncombined.remove(state.id);
         locked.remove(state.id);
+        deferral.remove(state);
         switch (next) {
-            case Uncombined _ -> uncombined.put(state.id, state);
+            case Uncombined _ -> makeDue(state);
             case Locked _ -> locked.put(state.id, state);
-            case Open _ -> {}
+            case Open _ -> newlyOpen.add(state);
         }
     }
 
     /** Whether the cut is known and every chunk of it has a verified combination. */
     boolean allHeld() {
-        return foundAll && uncombined.isEmpty();
+        return foundAll && uncombined.isEmpty() && deferral.isEmpty();
     }
 
-    /** Every amount, once the cut is known and all of it is open. */
-    Optional<Opened> opened() {
-        if (!allHeld() || !locked.isEmpty()) {
-            return Optional.empty();
-        }
-        SortedMap<ChunkId, OpenedHeads> amounts = new TreeMap<>();
-        found.forEach((id, state) -> amounts.put(id, ((Open) state.stage()).heads()));
-        return Optional.of(Opened.of(finder.heads(), amounts));
+    boolean allOpen() {
+        return allHeld() && locked.isEmpty();
+    }
+
+    List<ChunkState> takeNewlyOpen() {
+        List<ChunkState> taken = newlyOpen;
+        newlyOpen = new ArrayList<>();
+        return taken;
+    }
+
+    private void makeDue(ChunkState state) {
+        state.foundNs = self.host().monotonicNs();
+        uncombined.put(state.id, state);
     }
 
     /** The chunks of a lane that have become whole since this was last asked. */
@@ -174,7 +201,9 @@ final class Chunks {
         ChunkState state = new ChunkState(
                 id, source, turns.order(id), self.validator(), self.host().monotonicNs());
         found.put(id, state);
-        uncombined.put(id, state);
+        if (!deferral.holdBack(state, finder.heads())) {
+            makeDue(state);
+        }
         return state;
     }
 }

@@ -74,7 +74,7 @@ final class CombinationStore {
                         word -> parts.chunks()
                                 .move(state, new Locked(whole.combination(), word.openable(), Optional.empty())),
                         () -> inbox.put(self.validator(), whole)));
-        if (stored.isEmpty() && state.source.isOlderThan(longAgoNs) && state.stage() instanceof Uncombined chunk) {
+        if (stored.isEmpty() && state.source.stampNs() < longAgoNs && state.stage() instanceof Uncombined chunk) {
             foundLate.add(state.id);
             chunk.begunElsewhere = true;
         }

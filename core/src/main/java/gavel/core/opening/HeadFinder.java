@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Files the firm batches in a {@link HeadTable}, one job at a time, and keeps what that last showed. */
 final class HeadFinder {
@@ -26,7 +29,7 @@ final class HeadFinder {
     private final Auction auction;
     private final FirmLanes lanes;
     private final Listener onChange;
-    private final HeadTable table;
+    private @Nullable HeadTable table;
     private final Map<LaneId, Integer> filedBatches = new HashMap<>();
     private Heads heads = Heads.NONE;
     private int knownBars;
@@ -54,6 +57,13 @@ final class HeadFinder {
         return isFinal;
     }
 
+    /** Hands over the table, once it is final, so that its memory is freed when the links have been followed. */
+    Optional<HeadTable> takeTable() {
+        Optional<HeadTable> taken = Optional.ofNullable(table).filter(_ -> isFinal);
+        taken.ifPresent(_ -> table = null);
+        return taken;
+    }
+
     void stop() {
         stopped = true;
     }
@@ -72,21 +82,26 @@ final class HeadFinder {
         }
         knownBars = auction.bidders().barCount();
         filing = true;
-        self.host().work(closed ? Host.Priority.URGENT : Host.Priority.NORMAL, () -> file(batches, newBars), found -> {
-            filing = false;
-            heads = found;
-            isFinal = last;
-            pause();
-            onChange.onHeads(newBars || last);
-        });
+        HeadTable filed = Objects.requireNonNull(table);
+        self.host()
+                .work(
+                        closed ? Host.Priority.URGENT : Host.Priority.NORMAL,
+                        () -> file(filed, batches, newBars, last),
+                        found -> {
+                            filing = false;
+                            heads = found;
+                            isFinal = last;
+                            pause();
+                            onChange.onHeads(newBars || last);
+                        });
     }
 
-    private Heads file(List<CheckedBatch> batches, boolean newBars) {
+    private static Heads file(HeadTable table, List<CheckedBatch> batches, boolean newBars, boolean last) {
         if (newBars) {
             table.reviewBars();
         }
         batches.forEach(table::add);
-        return table.heads();
+        return last ? table.finalHeads() : table.headsSoFar();
     }
 
     private void pause() {

@@ -31,6 +31,8 @@ final class Jobs {
         SIGNATURES,
         /** The same for amounts from others. */
         AMOUNTS,
+        /** Following links. */
+        FOLLOW,
         OPTIONAL;
 
         /** Whether it takes about a millisecond, and the whole shard waits for it. Peers cannot make many of these. */

@@ -39,11 +39,12 @@ import org.jspecify.annotations.Nullable;
  * Opens one auction's cut in one process. {@link Gate} holds every rule about when a share may be made.
  *
  * <ol>
- *   <li>During bidding, {@link Chunks} divides the lanes. {@link Opener} combines blinded shares of this
+ *   <li>During bidding, {@link HeadFinder} finds the bids that nothing links to, and
+ *       {@link Chunks} divides the lanes. {@link Opener} combines blinded shares of this
  *       validator's part of them, {@link Sharer} helps the other openers, and {@link CombinationStore} verifies all the results.
  *   <li>When the whole cut is through, {@link Unlocker} votes for the unlock.
  *   <li>After the unlock, {@link Releaser} opens the blinds and {@link Unblinder} takes them off. The
- *       {@link Witnesses} sign the amounts.
+ *       {@link Witnesses} sign what the heads open to, and {@link Follower} opens the rest through their links.
  *   <li>A chunk with a wrong blind in it, from a log of version 1, goes through the first step again, in plain form.
  * </ol>
  */
@@ -73,10 +74,12 @@ public final class Opening {
     private final Releaser releaser;
     private final Witnesses witnesses;
     private final Unblinder unblinder;
+    private final Follower follower;
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
     private boolean finished;
     private boolean ticking;
+    private boolean dozing;
     private boolean stopped;
 
     /** It does nothing until {@link #advance} is called. {@code onChange} runs when it has finished. */
@@ -130,6 +133,7 @@ public final class Opening {
         releaser = new Releaser(parts, auction, this::onBlindsOpen);
         witnesses = new Witnesses(parts);
         unblinder = new Unblinder(parts, witnesses, purpose == Purpose.AMOUNTS, this::progress);
+        follower = new Follower(parts, self.shard() == 0 ? auction.reserves().size() : 0, this::conclude);
     }
 
     /** Whether the store has a whole opening of the auction, with the batches under it. */
@@ -169,6 +173,7 @@ public final class Opening {
         parts.finder().advance();
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
+        parts.chunks().releaseDue();
         long longAgoNs = Math.min(self.host().wallNs(), auction.listing().closeNs()) - Timer.COMBINED_AFTER.ns();
         found.forEach(state -> combinations.load(state, longAgoNs));
         found.forEach(this::review);
@@ -253,10 +258,8 @@ public final class Opening {
                         .orElse(0);
     }
 
-    /** How far behind the shard is: every quorum has a member that says it is at least so far behind. */
-    public long shardBacklogNs() {
-        parts.turns().refresh();
-        return parts.peers().credibleBacklogNs();
+    public boolean hasMoreUnsharedHeadsThan(long limit) {
+        return parts.chunks().hasMoreUncombinedHeadsThan(limit);
     }
 
     public void stop() {
@@ -336,15 +339,22 @@ public final class Opening {
     /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
         unlocker.advance();
-        if (!finished && parts.blinds().open().isPresent() && parts.chunks().allHeld()) {
-            if (purpose == Purpose.AMOUNTS) {
-                parts.chunks().opened().ifPresent(all -> {
-                    opened = all;
-                    finish();
-                });
-            } else {
+        if (purpose == Purpose.AMOUNTS) {
+            follower.advance().ifPresent(all -> {
+                opened = all;
                 finish();
-            }
+            });
+        } else if (!finished
+                && parts.blinds().open().isPresent()
+                && parts.chunks().allHeld()) {
+            finish();
+        }
+        if (!dozing && parts.chunks().holdsAnyBack()) {
+            dozing = true;
+            self.host().after(Timer.LINK_WAIT.duration(), () -> {
+                dozing = false;
+                advance();
+            });
         }
         if (!ticking && isWaiting()) {
             ticking = true;

@@ -108,12 +108,6 @@ final class PeerHealth {
         return quorumNs > Timer.SHORT_QUEUE.ns() ? quorumNs : 0;
     }
 
-    /** The same, but no more than so many claim that one of them is honest, whoever is up. */
-    long credibleBacklogNs() {
-        return Math.min(
-                quorumBacklogNs(), rankedNs(sortedNs.length - self.cluster().overlap()));
-    }
-
     /** This validator, then the others in the order given, but with those who are behind later and the slow last. */
     List<Integer> prefer(List<Integer> order) {
         long nowNs = self.host().monotonicNs();

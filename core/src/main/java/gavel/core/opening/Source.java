@@ -27,8 +27,8 @@ final class Source {
         return run.size();
     }
 
-    boolean isOlderThan(long wallNs) {
-        return stampNs < wallNs;
+    long stampNs() {
+        return stampNs;
     }
 
     /** For jobs alone. */

@@ -149,9 +149,11 @@ final class Unblinder {
                 .map(Ready::unblinding);
     }
 
+    /** Where bids have links, the heads keep changing until the cut. */
     private Optional<Job<?>> prepare(ChunkState state) {
         if (!(state.stage() instanceof Locked locked)
                 || (state.ahead & able) != 0
+                || (state.expectsLinks(parts.heads()) && !parts.finder().isFinal())
                 || (prepared.size() >= mostPrepared && !prepared.containsKey(state.id))
                 || ready(state).isPresent()
                 || parts.blinds().open().isPresent()) {

@@ -29,8 +29,11 @@ import java.util.Optional;
  * holds only a few chunks. Those go to a second validator once that has nothing else to answer.
  */
 final class Witnesses {
-    /** With this many from each peer, a witness has work for longer than a round trip. */
-    private static final int MAX_UNANSWERED = 4;
+    /** With four whole chunks from each peer, a witness has work for longer than a round trip. */
+    private static final int MAX_UNANSWERED = 4 * ChunkId.MAX_SIZE;
+
+    /** A check costs at least as much as so many keys. */
+    private static final int LEAST_WEIGHT = 128;
 
     /** The signatures being gathered for keys that were computed here. Each long has a bit for each validator. */
     private final class Hearing {
@@ -53,11 +56,15 @@ final class Witnesses {
             this.order = state.order;
             this.members = members.stream().mapToLong(member -> 1L << member).sum();
         }
+
+        int weight() {
+            return Math.max(LEAST_WEIGHT, keys.keys().size());
+        }
     }
 
     private final Parts parts;
     private final Self self;
-    /** By validator. */
+    /** By validator, the weight of the chunks that it has yet to answer for. */
     private final int[] unanswered;
 
     private final Map<ChunkId, Hearing> hearings = new HashMap<>();
@@ -125,7 +132,7 @@ final class Witnesses {
             if (witness == 0) {
                 return;
             }
-            unanswered[witness]++;
+            unanswered[witness] += hearing.weight();
             hearing.awaited |= 1L << witness;
             hearing.askedNs[witness] = parts.nowNs();
             self.send(witness, hearing.keys);
@@ -149,7 +156,7 @@ final class Witnesses {
     }
 
     private void stopAwaiting(Hearing hearing, int witness) {
-        unanswered[witness] -= (int) (hearing.awaited >>> witness & 1);
+        unanswered[witness] -= (int) (hearing.awaited >>> witness & 1) * hearing.weight();
         hearing.awaited &= ~(1L << witness);
         hearing.overdue &= hearing.awaited;
     }

@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,21 +38,6 @@ class BacklogTest {
     }
 
     @Test
-    void theShardIsBehindOnlyWhenEveryQuorumIs() {
-        claim(15, 21, ofSeconds(3));
-        assertThat(shardBacklog()).isLessThan(ofSeconds(1));
-        claim(14, 21, ofSeconds(3));
-        assertThat(shardBacklog()).isBetween(ofSeconds(3), ofSeconds(4));
-    }
-
-    @Test
-    void sixLiarsCannotMakeTheShardLookBehindEvenWhenEveryQuorumHasOne() {
-        all.crash(2, 3, 4, 5);
-        claim(16, 21, ofHours(1));
-        assertThat(shardBacklog()).isLessThan(ofSeconds(1));
-    }
-
-    @Test
     void linesThatSixSendersKeepLongAreNoBacklog() {
         assertThat(backlogAfterFloodBy(6)).isLessThan(Duration.ofMillis(20));
         assertThat(backlogAfterFloodBy(7)).isEqualTo(ofSeconds(1));
@@ -84,10 +68,5 @@ class BacklogTest {
 
     private void claim(int first, int last, Duration backlog) {
         IntStream.rangeClosed(first, last).forEach(validator -> all.member(validator).feignedBacklog = backlog);
-    }
-
-    private Duration shardBacklog() {
-        all.agenda.runFor(ofSeconds(2));
-        return Duration.ofNanos(all.member(1).opening.shardBacklogNs());
     }
 }

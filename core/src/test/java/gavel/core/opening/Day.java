@@ -14,14 +14,23 @@ import gavel.protocol.Roster;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Link;
+import gavel.protocol.bid.Linker;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +47,7 @@ final class Day {
     static final Duration CLOSE = Duration.ofSeconds(10);
     static final String ACCOUNT = "anna";
     static final LaneId BUSY = new LaneId(1, 1);
+    static final LaneId CHAIN = new LaneId(4, 1);
     static final LaneId FLAWED = new LaneId(2, 1);
 
     private final Random random = new Random(7);
@@ -83,6 +93,40 @@ final class Day {
         add(FLAWED, flawed(), 7, none, none, none, none, 9);
         add(new LaneId(3, 2), withdrawal(), none);
         add(new LaneId(3, 3), Entries.NONE);
+    }
+
+    /** Adds a lane of 75 bids, each of which links to the one before it. */
+    Day withChain() {
+        Linker linker = new Linker(_ -> true);
+        List<Entries> chain = new ArrayList<>();
+        for (int place = 0; place < 75; place++) {
+            Sealer.Value value = Sealer.Value.bid(
+                    bidder,
+                    1,
+                    Line.numbered(place + 1L),
+                    Revision.at(0),
+                    Entries.NO_MARK,
+                    new Money(place),
+                    Money.ZERO);
+            List<Prepared> bid = new Sealer(cluster, id).prepare(List.of(value), false, random);
+            linker.link(bid.getFirst());
+            chain.add(Prepared.signed(bid));
+            MerkleTree tree = chain.getLast().tree();
+            var acked = new ReceiptHeader(
+                    id, 0, CHAIN, 2, place + 1, 0, Digest.ZERO, new ReceiptHeader.Link(Digest.ZERO, tree.root(), 1));
+            linker.acknowledged(
+                    bid.getFirst(), new Receipt(new CertifiedHeader(acked, new Certificate(List.of())), tree.path(0)));
+        }
+        add(CHAIN, Entries.concat(chain), LongStream.range(0, 75).toArray());
+        return this;
+    }
+
+    /** Adds a bid that is known only from the cut, and whose false link voids the bid at that position. */
+    Day withFalseLinkTo(LaneId lane, int place) {
+        ByteBuffer entry = ByteBuffer.wrap(bids(id, 8).bytes()).putLong(Entries.LINK_AT, Link.position(lane, place));
+        add(new LaneId(1, 2), new Sealer(cluster, id).sign(entry.array(), List.of(bidder)), 8);
+        amounts.get(lane)[place] = Amounts.UNOPENABLE;
+        return this;
     }
 
     KeyShare share(int validator) {

@@ -7,6 +7,7 @@ import gavel.protocol.bid.Content;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.OpenedHeads;
 import java.util.Collections;
+import java.util.Optional;
 
 /** Values of the right shape that no honest validator would send. */
 final class Forgeries {
@@ -30,6 +31,7 @@ final class Forgeries {
     }
 
     static OpenedHeads wrong(OpenedHeads heads) {
-        return OpenedHeads.of(Collections.nCopies(heads.contents().size(), new Content(0, 0)));
+        return OpenedHeads.of(
+                Collections.nCopies(heads.all().size(), new OpenedHeads.Head(new Content(0, 0), Optional.empty())));
     }
 }

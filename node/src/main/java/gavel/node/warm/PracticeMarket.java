@@ -15,8 +15,11 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Linker;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.Receipt;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
@@ -34,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -200,6 +204,8 @@ final class PracticeMarket implements AutoCloseable {
         List<Bidding> biddings = traders.stream()
                 .map(trader -> trader.bidding(auction, listing.closeNs(), 0))
                 .toList();
+        Linker linker = new Linker(_ -> true);
+        List<Prepared> prepared = List.of();
         Entries sealed = Entries.NONE;
         int next = 0;
         while (more.getAsBoolean()) {
@@ -208,16 +214,25 @@ final class PracticeMarket implements AutoCloseable {
                 boolean atPeak = listing.closeNs() - Times.nowNs() < peak.toNanos() && peak.isPositive();
                 boolean burst = atPeak || (next == sealed.count() && oneIn(8));
                 if (next == sealed.count()) {
-                    sealed = seal(
+                    prepared = seal(
                             auction,
                             listing.lots().size(),
                             burst && !atPeak && oneIn(2) ? List.of(bidders.getLast()) : bidders);
+                    if (!oneIn(3)) {
+                        prepared.forEach(linker::link);
+                    }
+                    sealed = withOneForged(Prepared.signed(prepared));
                     next = 0;
                 }
                 int end = burst ? sealed.count() : next + 1;
-                send(auction, anyOf(biddings), sealed.slice(next, end));
+                List<Prepared> sent = prepared.subList(next, end);
+                send(
+                        auction,
+                        anyOf(biddings),
+                        sealed.slice(next, end),
+                        (receipt, at) -> linker.acknowledged(sent.get(at), receipt));
                 if (oneIn(50)) {
-                    send(auction, anyOf(biddings), sealed.only(dice.nextInt(end)));
+                    send(auction, anyOf(biddings), sealed.only(dice.nextInt(end)), (_, _) -> {});
                 }
                 if (oneIn(REQUESTS_PER_NEWCOMER)) {
                     replaceNewcomer();
@@ -257,14 +272,18 @@ final class PracticeMarket implements AutoCloseable {
         return unanswered.get() < MOST_UNANSWERED;
     }
 
-    private Entries seal(Digest auction, int lots, List<Sealer.Bidder> from) {
+    private List<Prepared> seal(Digest auction, int lots, List<Sealer.Bidder> from) {
         List<Sealer.Value> values = new ArrayList<>();
         while (values.size() < SEALED_TOGETHER) {
             values.add(values.isEmpty() || !oneIn(8) ? newBid(lots, anyOf(from)) : change(anyOf(values)));
         }
-        byte[] bytes = new Sealer(cluster, auction).seal(values, secure).bytes().clone();
+        return new Sealer(cluster, auction).prepare(values, false, secure);
+    }
+
+    private Entries withOneForged(Entries sound) {
+        byte[] bytes = sound.bytes().clone();
         int forged = dice.nextInt(SEALED_TOGETHER);
-        boolean inBody = values.get(forged).amount().isPresent() && oneIn(2);
+        boolean inBody = sound.isSealed(forged) && oneIn(2);
         bytes[forged * Entries.SIZE + (inBody ? Entries.BODY_AT : Entries.SIGNATURE_AT)] ^= 1;
         return new Entries(bytes);
     }
@@ -292,7 +311,7 @@ final class PracticeMarket implements AutoCloseable {
         return new Money(10L * dice.nextInt(DEPOSIT_CENTS / 10 + 3));
     }
 
-    private void send(Digest auction, Bidding bidding, Entries entries) {
+    private void send(Digest auction, Bidding bidding, Entries entries, ObjIntConsumer<Receipt> onReceipt) {
         unanswered.incrementAndGet();
         // Bursts all go to one lane, which so fills a chunk early.
         int validator = entries.count() > 1 ? 1 : 1 + dice.nextInt(cluster.size());
@@ -300,6 +319,11 @@ final class PracticeMarket implements AutoCloseable {
                 .thenAccept(reply -> {
                     if (reply.answers().getFirst() instanceof Answers.Acknowledged) {
                         acknowledged.incrementAndGet();
+                    }
+                    for (int i = 0; i < entries.count(); i++) {
+                        if (reply.answers().get(i) instanceof Answers.Acknowledged answer) {
+                            onReceipt.accept(reply.receipt(answer), i);
+                        }
                     }
                 })
                 .whenComplete((_, _) -> unanswered.decrementAndGet());

@@ -6,41 +6,50 @@ import gavel.wire.Domain;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 
-/** The 128 bits that open one bid's body. They are as secret as its amount. */
+/** The 128 bits that open one bid's body and its link. They are as secret as its amount. */
 public record BidKey(long high, long low) {
     public static final int SIZE = 16;
 
     private static final Domain KEY = new Domain("bid-key");
     private static final Domain BODY = new Domain("body-mask");
+    private static final Domain LINK = new Domain("link-mask");
 
     /**
      * The key of the entry that starts at {@code at}, given K = rY. It covers the header and u, so that an r which is
      * drawn twice does not give two bids one mask.
      */
-    public static BidKey derive(Digest auction, byte[] entry, int at, Element k) {
+    static BidKey derive(Digest auction, byte[] entry, int at, Element k) {
         MessageDigest sha = KEY.start();
         sha.update(auction.bytes());
         sha.update(entry, at, Entries.BODY_AT);
-        return read(sha.digest(k.bytes()), 0);
+        ByteBuffer hash = ByteBuffer.wrap(sha.digest(k.bytes()));
+        return new BidKey(hash.getLong(), hash.getLong());
     }
 
-    public static BidKey read(byte[] from, int at) {
-        ByteBuffer in = ByteBuffer.wrap(from);
-        return new BidKey(in.getLong(at), in.getLong(at + Long.BYTES));
+    /**
+     * Turns a plaintext into a body, or back.
+     *
+     * @param startOfU its first four bytes, so that a guessed key can be tried on only one bid at a time
+     */
+    public byte[] mask(int startOfU, byte[] bytes) {
+        byte[] mask =
+                BODY.start().digest(followedBy(Integer.BYTES).putInt(startOfU).array());
+        for (int i = 0; i < mask.length; i++) {
+            mask[i] ^= bytes[i];
+        }
+        return mask;
     }
 
-    public byte[] bytes() {
-        return ByteBuffer.allocate(SIZE).putLong(high).putLong(low).array();
+    /** This bid's link to the bid at that position, which has that key. */
+    Link linkTo(long position, BidKey target) {
+        ByteBuffer mask = linkMask(position);
+        return new Link(position, target.high ^ mask.getLong(), target.low ^ mask.getLong());
     }
 
-    /** The body that hides a plaintext in the entry that starts at {@code at}, whose u is written. */
-    public byte[] seal(byte[] entry, int at, byte[] plaintext) {
-        return xor(bodyMask(entry, at), plaintext, 0);
-    }
-
-    /** {@link Content#NONE} unless this is the key of the entry that starts at {@code at}. */
-    public Content open(byte[] entry, int at) {
-        return Content.decode(xor(bodyMask(entry, at), entry, at + Entries.BODY_AT));
+    /** The key in this bid's link. */
+    public BidKey follow(Link link) {
+        ByteBuffer mask = linkMask(link.position());
+        return new BidKey(link.high() ^ mask.getLong(), link.low() ^ mask.getLong());
     }
 
     @Override
@@ -48,18 +57,12 @@ public record BidKey(long high, long low) {
         return "a bid's key";
     }
 
-    /** With u in it, a guessed key can be tried on only one bid at a time. */
-    private byte[] bodyMask(byte[] entry, int at) {
-        MessageDigest sha = BODY.start();
-        sha.update(bytes());
-        sha.update(entry, at + Entries.U_AT, Element.SIZE);
-        return sha.digest();
+    private ByteBuffer linkMask(long position) {
+        return ByteBuffer.wrap(
+                LINK.start().digest(followedBy(Long.BYTES).putLong(position).array()));
     }
 
-    private static byte[] xor(byte[] mask, byte[] bytes, int at) {
-        for (int i = 0; i < mask.length; i++) {
-            mask[i] ^= bytes[at + i];
-        }
-        return mask;
+    private ByteBuffer followedBy(int bytes) {
+        return ByteBuffer.allocate(SIZE + bytes).putLong(high).putLong(low);
     }
 }

@@ -33,6 +33,10 @@ public record Content(long cents, int megawatts) {
         return sound ? new Content(cents, (int) megawatts) : NONE;
     }
 
+    public boolean isOpen() {
+        return cents != Amounts.UNOPENABLE;
+    }
+
     public byte[] encode() {
         return ByteBuffer.allocate(SIZE).putLong(cents).putLong(megawatts).array();
     }

@@ -106,8 +106,12 @@ final class CurrentLayout implements Layout {
         if (isPlain(bytes, at) && !isZero(bytes, at + TAG_AT, at + LINE_AT)) {
             return Optional.of("is in a set, so must name a line");
         }
-        if (!isZero(bytes, at + LINK_AT, at + SIGNATURE_AT)) {
-            return Optional.of("has a link, which this release does not know");
+        boolean hasPosition = !isZero(bytes, at + LINK_AT, at + LINK_AT + Long.BYTES);
+        if (isZero(bytes, at + TAG_AT, at + LINE_AT)
+                ? !hasPosition && !isZero(bytes, at + LINK_AT, at + SIGNATURE_AT)
+                : hasPosition) {
+            return Optional.of(
+                    "has a link, which must name a position unless it is in a set, and there must name none");
         }
         if (isPlain(bytes, at) ? revision != 0 : revision < Revision.LEAST || revision > Revision.MOST) {
             return Optional.of("must have both a line and a revision from 2^16 to 2^40 - 1, or neither");

@@ -38,7 +38,7 @@ public record Entries(byte[] bytes) {
     public static final int BODY_AT = U_AT + Element.SIZE;
     public static final int PROOF_AT = BODY_AT + Content.SIZE;
     public static final int LINK_AT = PROOF_AT + Proof.SIZE;
-    public static final int SIGNATURE_AT = LINK_AT + Long.BYTES + BidKey.SIZE;
+    public static final int SIGNATURE_AT = LINK_AT + Link.SIZE;
     public static final int SIZE = SIGNATURE_AT + Signature.SIZE;
 
     private static final Domain SLOT = new Domain("slot");
@@ -195,9 +195,29 @@ public record Entries(byte[] bytes) {
 
     /** What a bid hides, given K = rY for its ciphertext. */
     public Content open(Digest auction, int index, Element k) {
-        return isOld()
-                ? new Content(Amounts.open(ciphertext(index), k), 0)
-                : BidKey.derive(auction, bytes, at(index), k).open(bytes, at(index));
+        return isOld() ? new Content(Amounts.open(ciphertext(index), k), 0) : open(index, bidKey(auction, index, k));
+    }
+
+    /** A bid's key, given K = rY. An old entry has none. */
+    public BidKey bidKey(Digest auction, int index, Element k) {
+        return BidKey.derive(auction, bytes, at(index), k);
+    }
+
+    /** What a bid hides, or {@link Content#NONE} if this is not its key. */
+    public Content open(int index, BidKey key) {
+        return Content.decode(
+                key.mask(ByteBuffer.wrap(bytes).getInt(at(index) + U_AT), part(index, BODY_AT, PROOF_AT)));
+    }
+
+    /** Whether its key may open another entry too. */
+    public boolean hasLink(int index) {
+        return !isOld()
+                && isSealed(index)
+                && (tag(index) != NO_TAG || link(index).position() != Link.NO_POSITION);
+    }
+
+    public Link link(int index) {
+        return Link.read(bytes, at(index));
     }
 
     /** The hash of the auction, the shard, the header, u and the body. */

@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -101,10 +103,30 @@ public record Sealer(Cluster cluster, Digest auction) {
         return seal(values, true, random);
     }
 
+    /**
+     * Seals as {@link #seal} does, and leaves the link and the signature for the moment of sending. Bids with links cost the
+     * validators a fraction of the work.
+     */
+    public List<Prepared> prepare(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        byte[] bytes = saltedHeaders(values, random);
+        Map<Integer, BidKey> keys = putCiphertexts(bytes, bidsAmong(values, bytes, writeOnly, random), random);
+        return IntStream.range(0, values.size())
+                .mapToObj(i -> new Prepared(
+                        auction,
+                        values.get(i).bidder(),
+                        writeOnly,
+                        Optional.ofNullable(keys.get(i * Entries.SIZE)),
+                        Arrays.copyOfRange(bytes, i * Entries.SIZE, (i + 1) * Entries.SIZE)))
+                .toList();
+    }
+
     /** A set's entries. Send the commit only once every member has its receipt. */
     public record SealedSet(Entries members, Entries commit) {}
 
-    /** Seals values that are to count together or not at all. They must have one bidder and one revision. */
+    /**
+     * Seals values that are to count together or not at all. They must have one bidder and one revision.
+     * The members open only through the commit.
+     */
     public SealedSet sealSet(List<Value> values, boolean writeOnly, RandomGenerator random) {
         Value first =
                 values.stream().findFirst().orElseThrow(() -> new IllegalArgumentException("a set needs a member"));
@@ -121,7 +143,10 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < values.size(); i++) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
-        putCiphertexts(out.array(), bidsAmong(values, out.array(), writeOnly, random), random);
+        Optional<BidKey> last = chain(
+                out.array(),
+                putCiphertexts(out.array(), bidsAmong(values, out.array(), writeOnly, random), random),
+                Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
                 .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
                 .toList();
@@ -130,7 +155,8 @@ public record Sealer(Cluster cluster, Digest auction) {
         CurrentLayout.putCommitHeader(commit, first.revision().value(), key, Commit.of(slots));
         commit.putLong(Entries.TAG_AT, tag);
         Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(commit.array(), 0);
-        putCiphertexts(commit.array(), List.of(new Unsealed(0, bidder.shard(), new Content(0, 0), r)), random);
+        Unsealed nothing = new Unsealed(0, bidder.shard(), new Content(0, 0), r);
+        var _ = chain(commit.array(), putCiphertexts(commit.array(), List.of(nothing), random), last);
         return new SealedSet(
                 sign(out.array(), Collections.nCopies(values.size(), bidder)), sign(commit.array(), List.of(bidder)));
     }
@@ -273,7 +299,20 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** A bid whose header has been written at this offset. */
     private record Unsealed(int at, int shard, Content content, Scalar r) {}
 
-    private void putCiphertexts(byte[] bytes, List<Unsealed> bids, RandomGenerator random) {
+    /** Links each of these entries to the one before it, and returns the last one's key. */
+    private static Optional<BidKey> chain(byte[] bytes, Map<Integer, BidKey> keys, Optional<BidKey> before) {
+        Optional<BidKey> previous = before;
+        for (Map.Entry<Integer, BidKey> next : keys.entrySet()) {
+            previous.ifPresent(
+                    target -> next.getValue().linkTo(Link.NO_POSITION, target).write(bytes, next.getKey()));
+            previous = Optional.of(next.getValue());
+        }
+        return previous;
+    }
+
+    /** Returns the bids' keys by their offsets, in order. */
+    private Map<Integer, BidKey> putCiphertexts(byte[] bytes, List<Unsealed> bids, RandomGenerator random) {
+        Map<Integer, BidKey> keys = new LinkedHashMap<>();
         ByteBuffer out = ByteBuffer.wrap(bytes);
         List<Ciphertext> sealed = Tdh2.seal(
                 cluster.key(),
@@ -281,8 +320,10 @@ public record Sealer(Cluster cluster, Digest auction) {
                 (i, u, k) -> {
                     Unsealed bid = bids.get(i);
                     out.put(bid.at() + Entries.U_AT, u.bytes());
-                    return BidKey.derive(auction, bytes, bid.at(), k)
-                            .seal(bytes, bid.at(), bid.content().encode());
+                    BidKey key = BidKey.derive(auction, bytes, bid.at(), k);
+                    keys.put(bid.at(), key);
+                    return key.mask(
+                            out.getInt(bid.at() + Entries.U_AT), bid.content().encode());
                 },
                 (i, _, body) -> {
                     Unsealed bid = bids.get(i);
@@ -293,5 +334,6 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < sealed.size(); i++) {
             out.put(bids.get(i).at() + Entries.PROOF_AT, sealed.get(i).proof().bytes());
         }
+        return keys;
     }
 }

@@ -23,6 +23,11 @@ public record Receipt(CertifiedHeader next, MerkleTree.Path path) {
                 && path.proves(leaf, header.previous().root());
     }
 
+    /** How many entries come before this one in its lane. */
+    public int place() {
+        return next.header().first() - path.count() + path.index();
+    }
+
     /** The entry's rank in the revealed set is this one or an earlier one. */
     public Rank rank() {
         ReceiptHeader header = next.header();

@@ -4,6 +4,7 @@ import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Elements;
 import gavel.protocol.bid.Content;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,11 +57,16 @@ public final class Bodies {
 
     /** What the heads hide, given the verified K of each valid one. */
     public OpenedHeads open(Elements keys) {
-        OpenedHeads.Builder opened = new OpenedHeads.Builder(heads.size());
+        List<OpenedHeads.Head> opened = new ArrayList<>();
         int next = 0;
         for (Optional<Envelope> head : heads) {
-            opened.add(head.isPresent() ? head.get().open(keys.get(next++)) : Content.NONE);
+            if (head.isPresent()) {
+                Element k = keys.get(next++);
+                opened.add(new OpenedHeads.Head(head.get().open(k), head.get().linkKey(k)));
+            } else {
+                opened.add(new OpenedHeads.Head(Content.NONE, Optional.empty()));
+            }
         }
-        return opened.build();
+        return OpenedHeads.of(opened);
     }
 }

@@ -3,6 +3,7 @@ package gavel.protocol.opening;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Labels;
@@ -18,6 +19,11 @@ public sealed interface Envelope {
     Digest label();
 
     Content open(Element k);
+
+    /** Its key, if it has a link to follow with that. */
+    default Optional<BidKey> linkKey(Element k) {
+        return Optional.empty();
+    }
 
     /** Empty for a withdrawal, and for a bid with a bad signature, which stays sealed. */
     static Optional<Envelope> bid(Digest auction, int shard, Entries entries, int index, BitSet wellSigned) {
@@ -46,6 +52,11 @@ public sealed interface Envelope {
         @Override
         public Content open(Element k) {
             return entries.open(auction, index, k);
+        }
+
+        @Override
+        public Optional<BidKey> linkKey(Element k) {
+            return entries.hasLink(index) ? Optional.of(entries.bidKey(auction, index, k)) : Optional.empty();
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,17 +25,24 @@ public final class EvidenceCheck {
     private final ThresholdKey key;
     private final Digest auction;
     private final Heads heads;
-    private final Map<ChunkId, OpenedHeads> proved = new ConcurrentHashMap<>();
+    private final List<Ciphertext> reserves;
+    private final Unwinding unwinding;
 
-    /** @param lanes every lane's batches, from number 1 to the cut */
+    /** It takes every lane's batches, from number 1 to the cut */
     public EvidenceCheck(
-            ThresholdKey key, Digest auction, Collection<List<CheckedBatch>> lanes, Predicate<VerifyingKey> isBarred) {
+            ThresholdKey key,
+            Digest auction,
+            Collection<List<CheckedBatch>> lanes,
+            Predicate<VerifyingKey> isBarred,
+            List<Ciphertext> reserves) {
         this.key = key;
         this.auction = auction;
-        this.heads = HeadTable.of(lanes, isBarred).heads();
+        this.reserves = reserves;
+        this.unwinding = new Unwinding(HeadTable.of(lanes, isBarred), reserves.size());
+        this.heads = unwinding.heads();
     }
 
-    public void reserves(List<Ciphertext> reserves, List<OpenedChunk> evidence) {
+    public void reserves(List<OpenedChunk> evidence) {
         check(
                 ChunkId.covering(Optional.empty(), reserves.size()),
                 id -> Run.ofReserves(auction, id, reserves),
@@ -49,18 +56,22 @@ public final class EvidenceCheck {
 
     /** Once every lane has passed. */
     public Opened opened() {
-        return Opened.of(heads, new TreeMap<>(proved));
+        return unwinding.opened();
     }
 
     private void check(List<ChunkId> ids, Function<ChunkId, Run> run, List<OpenedChunk> evidence) {
         Map<ChunkId, OpenedChunk> byId =
                 evidence.stream().collect(Collectors.toMap(OpenedChunk::id, Function.identity(), (first, _) -> first));
+        Set<ChunkId> proved = ConcurrentHashMap.newKeySet();
         ids.parallelStream()
                 .forEach(id -> Optional.ofNullable(byId.get(id))
                         .flatMap(chunk -> chunk.open(key, run.apply(id), heads))
-                        .ifPresent(opened -> proved.put(id, opened)));
+                        .ifPresent(opened -> {
+                            unwinding.follow(id, opened);
+                            proved.add(id);
+                        }));
         for (ChunkId id : ids) {
-            if (!proved.containsKey(id)) {
+            if (!proved.contains(id)) {
                 throw new IllegalArgumentException("the opening of " + id + " " + problem(byId.get(id)));
             }
         }

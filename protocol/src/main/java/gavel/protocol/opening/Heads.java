@@ -12,9 +12,9 @@ public final class Heads {
     public static final Heads NONE = new Heads(Map.of());
 
     /** Never change the parts. */
-    record OfLane(int length, BitSet needless, BitSet forbidden) {}
+    record OfLane(int length, BitSet needless, BitSet forbidden, BitSet linking) {}
 
-    private static final OfLane EMPTY = new OfLane(0, new BitSet(), new BitSet());
+    private static final OfLane EMPTY = new OfLane(0, new BitSet(), new BitSet(), new BitSet());
 
     private final Map<LaneId, OfLane> lanes;
 
@@ -35,6 +35,11 @@ public final class Heads {
     /** Those among them that must get no share. */
     public Places forbidden(ChunkId id) {
         return Places.of(lane(id).forbidden().get(id.start(), id.end()));
+    }
+
+    /** How many of the chunk's entries carry a link to a position. */
+    public int linksIn(ChunkId id) {
+        return lane(id).linking().get(id.start(), id.end()).cardinality();
     }
 
     /** Whether a combination that skips these positions has every head, and nothing that must stay sealed. */

@@ -4,18 +4,14 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.bid.Amounts;
-import gavel.protocol.bid.Content;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Every amount in one shard's cut, in cents, or {@link Amounts#UNOPENABLE}. Never change the arrays. */
 public final class Opened {
@@ -40,34 +36,6 @@ public final class Opened {
                 reserves);
     }
 
-    /** Puts together what every chunk's heads opened to. */
-    public static Opened of(Heads heads, SortedMap<ChunkId, OpenedHeads> chunks) {
-        Map<LaneId, long[]> cents = new HashMap<>();
-        Map<LaneId, int[]> megawatts = new HashMap<>();
-        LongStream.Builder reserves = LongStream.builder();
-        chunks.forEach((id, opened) -> {
-            List<Content> contents = opened.contents();
-            if (id.lane().isEmpty()) {
-                contents.forEach(content -> reserves.add(content.cents()));
-                return;
-            }
-            LaneId lane = id.lane().get();
-            int length = heads.length(lane);
-            long[] amounts = cents.computeIfAbsent(
-                    lane,
-                    _ -> LongStream.generate(() -> Amounts.UNOPENABLE)
-                            .limit(length)
-                            .toArray());
-            int[] quantities = megawatts.computeIfAbsent(lane, _ -> new int[length]);
-            int[] positions = heads.needless(id).rest(Math.min(id.end(), length) - id.start());
-            for (int i = 0; i < Math.min(positions.length, contents.size()); i++) {
-                amounts[id.start() + positions[i]] = contents.get(i).cents();
-                quantities[id.start() + positions[i]] = contents.get(i).megawatts();
-            }
-        });
-        return new Opened(cents, megawatts, reserves.build().toArray());
-    }
-
     /**
      * Opens a shard's cut from the validators' evidence, trusting none of it, on all processors.
      *
@@ -82,8 +50,8 @@ public final class Opened {
             Predicate<VerifyingKey> isBarred,
             List<Ciphertext> reserves,
             List<OpenedChunk> evidence) {
-        EvidenceCheck check = new EvidenceCheck(cluster.key(), auction, lanes.values(), isBarred);
-        check.reserves(reserves, evidence);
+        EvidenceCheck check = new EvidenceCheck(cluster.key(), auction, lanes.values(), isBarred, reserves);
+        check.reserves(evidence);
         new TreeMap<>(lanes).forEach((lane, batches) -> check.lane(lane, batches, evidence));
         return check.opened();
     }

@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -7,40 +8,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * What one chunk's heads open to, as validators hand it on. Each has one more than its cents, and then its megawatts.
- * A number is in groups of 7 bits with the lowest first, and a byte's top bit says that another follows. Nobody may change
- * the array.
+ * What one chunk's heads open to, as validators hand it on. Each has one more than its cents, then twice its megawatts plus one if
+ * a key follows, and then that key. A number is in groups of 7 bits with the lowest first, and a byte's top bit says that
+ * another follows. Nobody may change the array.
  */
 public record OpenedHeads(byte[] packed) {
     private static final Domain STATEMENT = new Domain("chunk-heads");
-    private static final int MOST_HEAD_BYTES = 15;
+    private static final int MOST_HEAD_BYTES = 15 + BidKey.SIZE;
 
-    public static final class Builder {
-        private final ByteBuffer out;
-
-        public Builder(int heads) {
-            out = ByteBuffer.allocate(heads * MOST_HEAD_BYTES);
-        }
-
-        public void add(Content content) {
-            put(content.cents() + 1);
-            put(content.megawatts());
-        }
-
-        public OpenedHeads build() {
-            return new OpenedHeads(Arrays.copyOf(out.array(), out.position()));
-        }
-
-        private void put(long number) {
-            long left = number;
-            for (; left >>> 7 != 0; left >>>= 7) {
-                out.put((byte) (left | 0x80));
-            }
-            out.put((byte) left);
-        }
-    }
+    /** It has its key only if it has a link, so bids without links cost 4 bytes each. */
+    public record Head(Content content, Optional<BidKey> key) {}
 
     public OpenedHeads {
         if (packed.length > ChunkId.MAX_SIZE * MOST_HEAD_BYTES) {
@@ -48,20 +28,29 @@ public record OpenedHeads(byte[] packed) {
         }
     }
 
-    public static OpenedHeads of(List<Content> contents) {
-        Builder heads = new Builder(contents.size());
-        contents.forEach(heads::add);
-        return heads.build();
+    public static OpenedHeads of(List<Head> heads) {
+        ByteBuffer out = ByteBuffer.allocate(heads.size() * MOST_HEAD_BYTES);
+        for (Head head : heads) {
+            put(out, head.content().cents() + 1);
+            put(out, 2L * head.content().megawatts() + (head.key().isPresent() ? 1 : 0));
+            head.key().ifPresent(key -> out.putLong(key.high()).putLong(key.low()));
+        }
+        return new OpenedHeads(Arrays.copyOf(out.array(), out.position()));
     }
 
-    /** Bytes that no builder made give nonsense, and no error. */
-    public List<Content> contents() {
+    /** Bytes that {@link #of} did not make give nonsense, and no error. */
+    public List<Head> all() {
         ByteBuffer in = ByteBuffer.wrap(packed);
-        List<Content> contents = new ArrayList<>();
+        List<Head> heads = new ArrayList<>();
         while (in.hasRemaining()) {
-            contents.add(new Content(next(in) - 1, (int) next(in) & Integer.MAX_VALUE));
+            long cents = next(in) - 1;
+            long rest = next(in);
+            boolean hasKey = rest % 2 == 1 && in.remaining() >= BidKey.SIZE;
+            heads.add(new Head(
+                    new Content(cents, (int) (rest / 2) & Integer.MAX_VALUE),
+                    hasKey ? Optional.of(new BidKey(in.getLong(), in.getLong())) : Optional.empty()));
         }
-        return contents;
+        return heads;
     }
 
     /** What a witness signs to say that the chunk's heads in the final cut open to this. */
@@ -94,5 +83,13 @@ public record OpenedHeads(byte[] packed) {
             }
         }
         return number;
+    }
+
+    private static void put(ByteBuffer out, long number) {
+        long left = number;
+        for (; left >>> 7 != 0; left >>>= 7) {
+            out.put((byte) (left | 0x80));
+        }
+        out.put((byte) left);
     }
 }

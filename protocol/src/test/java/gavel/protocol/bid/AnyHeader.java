@@ -37,7 +37,7 @@ public final class AnyHeader {
                 .put(names.bytes());
     }
 
-    /** @param names starts with the line, or is zero in a plain bid */
+    /** Of today's layout. {@code names} starts with the line, or is zero in a plain bid */
     public static void put(
             ByteBuffer out,
             boolean withdrawal,

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
  * Builds the vectors that the TypeScript client is tested on, and compares them with the committed file. A difference is
  * a change of the wire format. To add vectors, copy target/wire-vectors.json over that file.
  */
-class WireVectorsTest {
+public class WireVectorsTest {
     record Vectors(
             ClusterFile cluster,
             ClusterFile successor,
@@ -321,7 +321,7 @@ class WireVectorsTest {
                 cluster.key());
     }
 
-    static Cluster cluster() {
+    public static Cluster cluster() {
         List<Roster.Member> members = IntStream.rangeClosed(1, 4)
                 .mapToObj(i -> new Roster.Member(
                         "validator-" + i,

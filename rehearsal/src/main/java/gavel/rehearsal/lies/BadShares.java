@@ -15,6 +15,7 @@ import gavel.protocol.opening.Openable;
 import gavel.protocol.opening.OpenedHeads;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -41,7 +42,8 @@ record BadShares(Forger forger) implements Deceit {
         spoilt = Records.rewrite(
                 spoilt,
                 OpenedHeads.class,
-                heads -> OpenedHeads.of(Collections.nCopies(heads.contents().size(), new Content(0, 0))));
+                heads -> OpenedHeads.of(Collections.nCopies(
+                        heads.all().size(), new OpenedHeads.Head(new Content(0, 0), Optional.empty()))));
         spoilt = switch (forger.random().nextInt(5)) {
             case 0, 1 -> Records.rewrite(spoilt, ShareProof.class, BadShares::spoil);
             case 2 -> Records.rewrite(spoilt, Signature.class, _ -> Signature.fromBytes(new byte[Signature.SIZE]));

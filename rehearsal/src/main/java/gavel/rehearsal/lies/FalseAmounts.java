@@ -10,6 +10,7 @@ import gavel.protocol.opening.Testimony;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Sends a chunk's amounts as soon as it is combined, so that they come before the true ones. Every member signs them. */
 record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
@@ -23,8 +24,8 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
     }
 
     private void announce(OpeningMessage.OfChunk about, Testimony testimony) {
-        OpenedHeads heads =
-                OpenedHeads.of(Collections.nCopies(testimony.openable().size(), new Content(1, 0)));
+        OpenedHeads heads = OpenedHeads.of(Collections.nCopies(
+                testimony.openable().size(), new OpenedHeads.Head(new Content(1, 0), Optional.empty())));
         List<Endorsement> witnesses = new ArrayList<>(
                 cabal.endorse(heads.statement(about.auction(), forger.peer().shard(), about.chunk())));
         // They are too few, so it often pads them: with a repeat, or with a signature under another's name.

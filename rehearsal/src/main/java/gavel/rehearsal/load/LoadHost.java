@@ -63,11 +63,20 @@ public final class LoadHost implements AutoCloseable {
     private final Optional<GreedyAccounts> greedy;
     private final int index;
     private final int count;
+    private final boolean noLinks;
     private final Map<Integer, Client> clientOfAccount = new HashMap<>();
 
     /** Takes slice {@code index} of {@code count}, counted from 0. */
-    public LoadHost(Workload workload, Cluster cluster, Traders traders, int index, int count, boolean ownConnections) {
+    public LoadHost(
+            Workload workload,
+            Cluster cluster,
+            Traders traders,
+            int index,
+            int count,
+            boolean ownConnections,
+            boolean noLinks) {
         Group.warmUp();
+        this.noLinks = noLinks;
         this.traders = traders;
         this.index = index;
         this.count = count;
@@ -130,7 +139,7 @@ public final class LoadHost implements AutoCloseable {
         // From here on the clients open their spare connections.
         IntFunction<Bidding> biddings = biddings(auction, listing.closeNs());
         SealedRows sealed = new SealedRows(
-                new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources());
+                new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources(), !noLinks);
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock);
                 CommandMachines machines = new CommandMachines(cluster)) {

@@ -4,6 +4,7 @@ import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.lane.Rank;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.record.HistoryRow;
@@ -11,6 +12,8 @@ import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.workload.BidRow;
 import gavel.wire.Digest;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -94,12 +97,24 @@ final class Replay {
 
     private List<CompletableFuture<Fate>> send(int from, int to) {
         Bidding bidding = biddingOfAccount.apply(bids.get(from).account());
-        Entries entries = to - from == 1
-                ? sealed.entry(from)
-                : Entries.concat(
-                        IntStream.range(from, to).mapToObj(sealed::entry).toList());
+        List<Prepared> sound = IntStream.range(from, to)
+                .filter(sealed::mayLink)
+                .mapToObj(sealed::prepared)
+                .toList();
+        List<Entries> others = IntStream.range(from, to)
+                .filter(i -> !sealed.mayLink(i))
+                .mapToObj(sealed::entry)
+                .toList();
         Arrays.fill(sentUs, from, to, clock.nowUs());
-        List<CompletableFuture<Fate>> fates = bidding.send(entries);
+        Iterator<CompletableFuture<Fate>> linked = sound.isEmpty()
+                ? Collections.emptyIterator()
+                : bidding.send(sound).iterator();
+        Iterator<CompletableFuture<Fate>> alone = others.isEmpty()
+                ? Collections.emptyIterator()
+                : bidding.send(Entries.concat(others)).iterator();
+        List<CompletableFuture<Fate>> fates = IntStream.range(from, to)
+                .mapToObj(i -> (sealed.mayLink(i) ? linked : alone).next())
+                .toList();
         for (int i = from; i < to; i++) {
             int position = i;
             var _ = fates.get(i - from).thenAccept(fate -> {

@@ -1,9 +1,11 @@
 package gavel.rehearsal.load;
 
 import gavel.crypto.group.Element;
+import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
@@ -35,18 +37,31 @@ final class SealedRows {
     private final List<BidRow> bids;
     private final Map<Integer, BidRow> sources;
     private final int[] rows;
+    private final boolean linking;
+    private final Prepared[] prepared;
+
+    /** Only of the rows that get no link. */
     private final Entries[] entries;
+
     private final Digest[] slots;
     private final List<CompletableFuture<Void>> runs = new ArrayList<>();
     private final Revision[] revisions;
 
     /** {@code sources} has, for each copied row, the row that it copies. */
-    SealedRows(Sealer sealer, long closeNs, Traders traders, List<BidRow> bids, Map<Integer, BidRow> sources) {
+    SealedRows(
+            Sealer sealer,
+            long closeNs,
+            Traders traders,
+            List<BidRow> bids,
+            Map<Integer, BidRow> sources,
+            boolean linking) {
+        this.linking = linking;
         this.sealer = sealer;
         this.traders = traders;
         this.bids = bids;
         this.sources = sources;
         rows = bids.stream().mapToInt(BidRow::row).toArray();
+        prepared = new Prepared[bids.size()];
         entries = new Entries[bids.size()];
         slots = new Digest[bids.size()];
         revisions = revisions(bids, closeNs);
@@ -64,7 +79,18 @@ final class SealedRows {
         pool.shutdown();
     }
 
-    /** Waits if the row at that position in the slice is not sealed yet. */
+    /** A flawed row neither carries nor gets a link, or it would void sound ones. */
+    boolean mayLink(int position) {
+        return linking && bids.get(position).flaw() == Flaw.NONE;
+    }
+
+    /** Of a row that may link. It waits if the row at that position in the slice is not sealed yet. */
+    Prepared prepared(int position) {
+        runs.get(position / RUN).join();
+        return prepared[position];
+    }
+
+    /** The same for any other row. */
     Entries entry(int position) {
         runs.get(position / RUN).join();
         return entries[position];
@@ -96,14 +122,23 @@ final class SealedRows {
 
     private void sealAlone(int from, int to) {
         SecureRandom random = new SecureRandom();
-        Entries sealed = sealer.seal(
+        List<Prepared> sealed = sealer.prepare(
                 IntStream.range(from, to)
                         .mapToObj(i -> value(bids.get(i), revisions[i]))
                         .toList(),
+                false,
                 random);
-        for (int i = from; i < to; i++) {
+        int[] unlinked = IntStream.range(from, to).filter(i -> !mayLink(i)).toArray();
+        Entries signed = Prepared.signed(
+                Arrays.stream(unlinked).mapToObj(i -> sealed.get(i - from)).toList());
+        IntStream.range(from, to).filter(this::mayLink).forEach(i -> {
+            prepared[i] = sealed.get(i - from);
+            slots[i] = prepared[i].slot();
+        });
+        for (int n = 0; n < unlinked.length; n++) {
+            int i = unlinked[n];
             BidRow bid = bids.get(i);
-            Entries entry = sealed.only(i - from);
+            Entries entry = signed.only(n);
             keep(
                     i,
                     switch (bid.flaw()) {
@@ -123,9 +158,11 @@ final class SealedRows {
                 BidRow source = Objects.requireNonNull(sources.get(bid.row()));
                 int position = Arrays.binarySearch(rows, source.row());
                 // If another load host has the original, this one copies a twin of it that is never sent.
-                Entries original =
-                        position >= 0 ? entries[position] : sealer.seal(List.of(value(source, revisions[i])), random);
-                keep(i, new HandSealer(sealer, bidder(bid), random).copying(entries[i], original.ciphertext(0)));
+                Ciphertext original = position < 0
+                        ? sealer.seal(List.of(value(source, revisions[i])), random)
+                                .ciphertext(0)
+                        : mayLink(position) ? prepared[position].ciphertext() : entries[position].ciphertext(0);
+                keep(i, new HandSealer(sealer, bidder(bid), random).copying(entries[i], original));
             }
         }
     }

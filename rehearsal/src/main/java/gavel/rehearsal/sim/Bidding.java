@@ -16,6 +16,7 @@ import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.quorum.Checks;
 import gavel.rehearsal.sim.cast.Bid;
+import gavel.rehearsal.sim.cast.Linking;
 import gavel.rehearsal.sim.cast.Sale;
 import gavel.rehearsal.sim.check.AuctionWatch;
 import gavel.rehearsal.sim.world.Agenda;
@@ -43,6 +44,7 @@ final class Bidding implements SimulatedClient.Front {
     private final Cluster cluster;
     private final AuctionWatch auction;
     private final Sale sale;
+    private final Linking linking;
     private final Fleet fleet;
     private final Agenda agenda;
     private final Dice dice;
@@ -56,6 +58,7 @@ final class Bidding implements SimulatedClient.Front {
         this.cluster = cluster;
         this.auction = auction;
         this.sale = auction.sale();
+        this.linking = new Linking(cluster, sale, this::isValid, dice.fork());
         this.fleet = fleet;
         this.agenda = agenda;
         this.dice = dice;
@@ -74,7 +77,7 @@ final class Bidding implements SimulatedClient.Front {
                     dice.some(all.stream().filter(bid -> !bid.isRetired()).toList(), Integer.MAX_VALUE);
             if (!bids.isEmpty()) {
                 // So early that voters may lose their disks, and be offered its rival, before the close.
-                agenda.at(sale.closesAtNs() - 2600 * MS, () -> smuggle(bids.subList(0, 1), doors));
+                agenda.at(sale.closesAtNs() - 2600 * MS, () -> smuggle(linking.asSent(bids.subList(0, 1)), doors));
             }
             for (Bid retired : all.stream().filter(Bid::isRetired).toList()) {
                 agenda.at(sale.closesAtNs() - dice.spanNs(40, 1800), () -> {
@@ -93,9 +96,9 @@ final class Bidding implements SimulatedClient.Front {
                 long atNs = sale.closesAtNs() + (dice.chance(0.06) ? dice.spanNs(1, 1500) : -dice.spanNs(40, 1800));
                 agenda.at(atNs, () -> {
                     if (dice.chance(0.25)) {
-                        deliver(burst, client);
+                        deliver(linking.asSent(burst), client);
                     } else {
-                        start(burst, dice.pick(favourites), doors);
+                        start(linking.asSent(burst), dice.pick(favourites), doors);
                     }
                 });
                 from += burst.size();
@@ -138,11 +141,12 @@ final class Bidding implements SimulatedClient.Front {
         for (int i = 0; i < burst.size(); i++) {
             Bid bid = burst.get(i);
             var _ = fates.get(i)
-                    .thenAccept(fate -> agenda.after(
-                            0,
-                            () -> fate.rank()
-                                    .filter(_ -> bid.signed())
-                                    .ifPresent(rank -> auction.acknowledge(bid, rank))));
+                    .thenAccept(fate -> agenda.after(0, () -> {
+                        if (bid.signed() && fate instanceof Fate.Acknowledged(Receipt receipt)) {
+                            linking.acknowledged(bid, receipt);
+                        }
+                        fate.rank().filter(_ -> bid.signed()).ifPresent(rank -> auction.acknowledge(bid, rank));
+                    }));
         }
         agenda.at(
                 Math.max(agenda.nowNs(), sale.closesAtNs()) + FATE_WITHIN_NS,
@@ -231,6 +235,7 @@ final class Bidding implements SimulatedClient.Front {
                 () -> door + " gave " + bid + " a receipt that does not verify");
         agenda.tell(Detail.MESSAGES, () -> door + " gives " + bid + " a receipt at " + receipt.rank());
         auction.acknowledge(bid, receipt.rank());
+        linking.acknowledged(bid, receipt);
         onReceipt.accept(door);
         if (dice.chance(0.95)) {
             answered.add(bid);

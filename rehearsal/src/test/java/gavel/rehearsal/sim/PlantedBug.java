@@ -7,6 +7,7 @@ import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
 import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
 import static gavel.rehearsal.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
 import static gavel.rehearsal.sim.check.Invariant.LATE_ACKS_FOLLOW_THE_CUT;
+import static gavel.rehearsal.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.MESSAGES_STAY_SMALL;
 import static gavel.rehearsal.sim.check.Invariant.NOTHING_THROWS;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
@@ -47,6 +48,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
 
     /** Wrong amounts make a wrong result if a quorum took the same ones, and otherwise none. */
     private static final String MISLED = "(" + RESULTS_MATCH_THE_MODEL + "|" + PROGRESS + ": .* is not settled)";
+
+    /** A bid that is wrongly taken for linked has no shares at the release, and then no amount. */
+    private static final String LINK_MISJUDGED = "(" + ALL_OPEN_OR_NONE + "|" + RESULTS_MATCH_THE_MODEL + ")";
 
     static final List<PlantedBug> ALL = List.of(
             bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 1, 3)
@@ -300,6 +304,24 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             4,
                             17)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
+            bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1)
+                    .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
+            bug(
+                            "a link to a place that no receipt names",
+                            "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")",
+                            1)
+                    .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
+            bug("a link that counts to another key's bid", LINK_MISJUDGED, 1)
+                    .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
+            bug("a badly signed link that counts", LINK_MISJUDGED, 1)
+                    .in("protocol.opening.HeadTable", "&& checked.wellSigned().get(index)", ""),
+            bug("the link that came first decides", MISLED, 1)
+                    .in("protocol.opening.HeadTable", "rival == NONE || rows.isBefore(row, rival)", "rival == NONE"),
+            bug("a link that is lost if it comes before its target", MISLED, 1)
+                    .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
+            bug("a hold that misses heads", ALL_OPEN_OR_NONE, 1)
+                    .in("core.opening.Attempt", "parts.heads().needless(state.id)", "new Places(new byte[] {-1, -1})")
+                    .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
             bug("one voucher too few", FORGERY_COUNTS, 9, 44)
                     .on("together")
                     .in(

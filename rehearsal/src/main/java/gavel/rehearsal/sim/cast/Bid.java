@@ -4,6 +4,7 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
+import java.nio.ByteBuffer;
 
 /**
  * One lane entry, a bid or a withdrawal, with the truth about it.
@@ -43,6 +44,27 @@ public record Bid(
         byte[] bytes = entry.bytes().clone();
         bytes[bytes.length - 24]++;
         return new Bid(auction, shard, new Entries(bytes), false, proved, cents, megawatts, line, revision);
+    }
+
+    /** The same bid with another link. */
+    public Bid as(Entries relinked) {
+        return new Bid(auction, shard, relinked, signed, proved, cents, megawatts, line, revision);
+    }
+
+    /** The bytes with a link to that position, which hides no bid's key. The signature is the old one. */
+    public byte[] withFalseLink(long position) {
+        return ByteBuffer.wrap(entry.bytes().clone())
+                .putLong(Entries.LINK_AT, position)
+                .array();
+    }
+
+    public boolean hasFalseLink() {
+        return entry.hasLink(0) && entry.link(0).high() == 0;
+    }
+
+    /** What it comes to if no true link reaches it. */
+    public Bid unopened() {
+        return new Bid(auction, shard, entry, signed, proved, Amounts.UNOPENABLE, 0, line, revision);
     }
 
     @Override

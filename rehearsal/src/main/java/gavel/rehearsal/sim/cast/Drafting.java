@@ -7,6 +7,7 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
@@ -16,8 +17,11 @@ import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Invents one auction's entries. Prices are few, so that they tie, and long, so that a leak shows. */
 final class Drafting {
@@ -29,6 +33,7 @@ final class Drafting {
     private final Dice dice;
     private final long lowestCents;
     private final List<Bid> bids = new ArrayList<>();
+    private final Map<Bid, Sale.Linkable> linkable = new HashMap<>();
     private final List<Bidder> bidders = new ArrayList<>();
 
     Drafting(Market market, Listing listing, Sealer sealer, Dice dice) {
@@ -126,7 +131,7 @@ final class Drafting {
                             : new Sale.Reserve(
                                     ciphertexts.get(lot), prices.get(lot).cents()));
         }
-        return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids));
+        return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids), Map.copyOf(linkable));
     }
 
     /** A listing takes no body of a bid's length. */
@@ -211,15 +216,21 @@ final class Drafting {
     }
 
     private void add(Value value, int megawatts) {
+        boolean writeOnly = dice.chance(0.1);
+        long seed = dice.nextLong();
+        // One twin is signed now, for dishonest bidders to copy, and the other when it is sent.
+        Supplier<List<Prepared>> twin =
+                () -> sealer.prepare(List.of(value.withMegawatts(megawatts)), writeOnly, new Dice(seed));
         long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
         add(
                 value.bidder(),
-                seal(value.withMegawatts(megawatts)),
+                Prepared.signed(twin.get()),
                 value.amount().isPresent(),
                 cents,
                 megawatts,
                 value.line(),
                 value.revision().value());
+        linkable.put(bids.getLast(), new Sale.Linkable(twin.get().getFirst(), value.bidder()));
     }
 
     /** With another ciphertext than the value's own. */

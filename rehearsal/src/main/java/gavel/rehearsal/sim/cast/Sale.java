@@ -3,12 +3,18 @@ package gavel.rehearsal.sim.cast;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Prepared;
+import gavel.protocol.bid.Sealer;
 import gavel.rehearsal.sim.world.Agenda;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 
 /** One auction, with all that anyone will try to put into it. */
-public record Sale(Digest id, Listing listing, List<Reserve> reserves, List<Bid> bids) {
+public record Sale(Digest id, Listing listing, List<Reserve> reserves, List<Bid> bids, Map<Bid, Linkable> linkable) {
+    /** A sound entry as its sender holds it, before it has a link. */
+    public record Linkable(Prepared entry, Sealer.Bidder bidder) {}
+
     /**
      * A lot's reserve, with the amount that only the simulator knows.
      *

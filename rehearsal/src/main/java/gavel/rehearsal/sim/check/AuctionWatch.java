@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One auction's true story, from the receipts through the cut to the result that the model expects. */
@@ -59,6 +60,7 @@ public final class AuctionWatch {
     private final Map<Digest, Long> slotSentAtNs = new HashMap<>();
     private final List<Acknowledged> receipts = new ArrayList<>();
     private final Map<Integer, List<Copy>> cuts = new TreeMap<>();
+    private final List<Bid> heads = new ArrayList<>();
     private final Set<Result> resultsChecked = new HashSet<>();
     private final Set<Digest> late = new HashSet<>();
     private @Nullable NaiveTally model;
@@ -104,6 +106,11 @@ public final class AuctionWatch {
     /** Every entry under the cuts that are in the log. */
     public List<Bid> inCut() {
         return copies().stream().map(Copy::bid).toList();
+    }
+
+    /** The entries that need shares. Only once it is closed. */
+    Stream<Bid> heads() {
+        return heads.stream().filter(bid -> !isBarred(bid));
     }
 
     /** Only once it is closed. */
@@ -212,16 +219,19 @@ public final class AuctionWatch {
         if (cuts.containsKey(shard)) {
             return;
         }
-        List<Copy> copies = new ArrayList<>();
+        NaiveLinks links = new NaiveLinks();
         for (StampedBatch batch : lanes.under(cut)) {
             for (int i = 0; i < batch.entries().count(); i++) {
                 Bid bid = byLeaf.get(batch.entries().leaf(i));
                 REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");
                 RETIRED_FORMS_STAY_OUT.require(
                         !Objects.requireNonNull(bid).isRetired(), () -> bid + " has a retired form, and is in the cut");
-                copies.add(new Copy(bid, batch.rank(i)));
+                links.add(batch.header().first() + i, new Copy(bid, batch.rank(i)));
             }
         }
+        links.requireTrueLinksCount();
+        links.heads().forEach(heads::add);
+        List<Copy> copies = links.copies();
         copies.sort(Comparator.comparing(Copy::rank));
         cuts.put(shard, copies);
         acks.get(shard).logged(cut);

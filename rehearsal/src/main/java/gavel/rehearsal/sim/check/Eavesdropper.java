@@ -12,6 +12,7 @@ import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
+import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.ShareProof;
 import gavel.protocol.Cluster;
@@ -185,12 +186,12 @@ final class Eavesdropper {
     private void onRelease(Machine sender, AuctionWatch auction, int maker) {
         requireClosed(sender, auction, maker, "share " + maker + " of the blinds");
         if (!releasedBy.containsKey(auction)) {
-            Set<Element> barred = barred(auction);
+            Set<Element> heads = ciphertexts(auction, auction.heads());
             blindedBy.forEach((secret, makers) -> {
                 if (secret.auction().equals(auction)) {
                     requireNoStrayShare(secret);
                     ALL_OPEN_OR_NONE.require(
-                            !isOpenable(secret) || barred.contains(secret.u()) || isQuorumWithLiars(makers),
+                            !heads.contains(secret.u()) || isQuorumWithLiars(makers),
                             () -> sender + " released the blinds when only " + makers + " had shared " + secret.name());
                 }
             });
@@ -247,15 +248,17 @@ final class Eavesdropper {
 
     /** The u of each ciphertext that a closed auction opens. */
     private Set<Element> openable(AuctionWatch closed) {
-        return openable.computeIfAbsent(closed, _ -> {
-            Set<Element> all = closed.inCut().stream()
-                    .filter(bid -> bid.signed() && bid.proved())
-                    .map(bid -> bid.entry().ciphertext(0).u())
-                    .collect(Collectors.toSet());
-            soundReserves(closed.sale())
-                    .forEach(reserve -> all.add(reserve.sealed().u()));
-            return all;
-        });
+        return openable.computeIfAbsent(closed, _ -> ciphertexts(closed, closed.inCut().stream()));
+    }
+
+    /** The u of each sound one among these bids and the auction's reserves. */
+    private static Set<Element> ciphertexts(AuctionWatch auction, Stream<Bid> bids) {
+        return Stream.concat(
+                        bids.filter(bid -> bid.signed() && bid.proved())
+                                .map(bid -> bid.entry().ciphertext(0)),
+                        soundReserves(auction.sale()).stream().map(Sale.Reserve::sealed))
+                .map(Ciphertext::u)
+                .collect(Collectors.toSet());
     }
 
     private static Set<Element> barred(AuctionWatch closed) {

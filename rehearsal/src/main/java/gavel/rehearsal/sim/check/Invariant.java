@@ -32,9 +32,11 @@ public enum Invariant {
     SEALED_UNTIL_THE_CLOSE_ENTRY,
     /** No honest validator helps to open a ciphertext that is not well signed and in the cut of its own auction. */
     ONLY_THE_CUT_OPENS,
+    /** Every link that the real client made, in an entry of the cut, names a bid of the same key in that cut. */
+    LINKS_LEAD_INTO_THE_CUT,
     /** With no liars, all that was ever sent opens the whole of an auction or none of it. */
     ALL_OPEN_OR_NONE,
-    /** No affirmation, and no change without a date, gets a receipt or is in a cut, whoever proposes it. */
+    /** No entry of an earlier release's layout gets a receipt or is in a cut, whoever proposes it. */
     RETIRED_FORMS_STAY_OUT,
 
     /** No entry stands, or wins, on a line where a higher revision has had a receipt. */

@@ -52,7 +52,7 @@ public final class Scale {
         return switch (threshold) {
             case BELIEVER_JOB -> 2;
             case WORTH_VOUCHING, HEADERS_IN_A_RUN -> 4;
-            case CHECK_JOB, FULL_BATCH, WAITING -> 8;
+            case CHECK_JOB, FULL_BATCH, WAITING, DEFERRED_HEADS -> 8;
             case FAR_BEHIND, CHECKER_JOB, CERTIFICATES_IN_A_MESSAGE, ENTRIES_ON_HEAP -> 24;
             case SLICE -> 6;
             case BATCHES_IN_FLIGHT, TICK_GATHERING_MS, TICK_SPACING_MS, TICK_PATIENCE_MS ->

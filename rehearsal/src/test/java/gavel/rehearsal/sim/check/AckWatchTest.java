@@ -32,6 +32,7 @@ import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,8 @@ class AckWatchTest implements Machine.Operator {
     private final Dice dice = new Dice(1);
     private final Agenda agenda = new Agenda(Agenda.Detail.NOTHING, _ -> {});
     private final Network network = new Network(agenda, new Weather(0, 0, 0, 5 * MS, MS, MS, 2_000), dice);
-    private final AuctionWatch watch =
-            new AuctionWatch(KEYS.cluster(), new Sale(AUCTION, LISTING, List.of(), List.of()), Set.of(LIAR), agenda);
+    private final AuctionWatch watch = new AuctionWatch(
+            KEYS.cluster(), new Sale(AUCTION, LISTING, List.of(), List.of(), Map.of()), Set.of(LIAR), agenda);
     private final Batch batch = Batch.sign(
             new BatchHeader(
                     AUCTION,

@@ -1,0 +1,83 @@
+package gavel.client;
+
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Linker;
+import gavel.protocol.bid.Prepared;
+import gavel.protocol.lane.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Gives each bid a link as it is sent, and notes each receipt for the bids that follow. Thread-safe. */
+final class LinkedSends {
+    private record Waiting(List<Prepared> entries, Sender sender, List<CompletableFuture<Fate>> fates) {}
+
+    /** Any receipt in its fates must be verified. */
+    @FunctionalInterface
+    interface Sender {
+        List<CompletableFuture<Fate>> send(Entries entries);
+    }
+
+    private final Linker linker = new Linker(_ -> true);
+    private final Executor signer;
+    private List<Waiting> waiting = new ArrayList<>(1);
+
+    /** {@code signer} signs at once all that has come meanwhile, which costs far less than one by one. */
+    LinkedSends(Executor signer) {
+        this.signer = signer;
+    }
+
+    Entries sign(List<Prepared> entries) {
+        entries.forEach(linker::link);
+        return Prepared.signed(entries);
+    }
+
+    List<CompletableFuture<Fate>> send(List<Prepared> entries, Sender sender) {
+        entries.forEach(linker::link);
+        List<CompletableFuture<Fate>> fates =
+                entries.stream().map(_ -> new CompletableFuture<Fate>()).toList();
+        if (add(new Waiting(List.copyOf(entries), sender, fates))) {
+            signer.execute(this::signAndSend);
+        }
+        return fates;
+    }
+
+    private void signAndSend() {
+        List<Waiting> all = takeAll();
+        Entries signed = Prepared.signed(
+                all.stream().flatMap(call -> call.entries().stream()).toList());
+        int from = 0;
+        for (Waiting call : all) {
+            List<CompletableFuture<Fate>> sent =
+                    call.sender().send(signed.slice(from, from + call.entries().size()));
+            for (int i = 0; i < sent.size(); i++) {
+                follow(call.entries().get(i), sent.get(i), call.fates().get(i));
+            }
+            from += sent.size();
+        }
+    }
+
+    private void follow(Prepared entry, CompletableFuture<Fate> sent, CompletableFuture<Fate> given) {
+        var _ = sent.thenAccept(fate -> {
+            if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
+                linker.acknowledged(entry, receipt);
+            }
+            given.complete(fate);
+        });
+        // A caller ends the tries by completing a fate. What it completes it with is not verified, so is not passed on.
+        var _ = given.whenComplete((_, _) -> sent.complete(new Fate.Unknown()));
+    }
+
+    /** Returns whether it is the first to wait. */
+    private synchronized boolean add(Waiting call) {
+        waiting.add(call);
+        return waiting.size() == 1;
+    }
+
+    private synchronized List<Waiting> takeAll() {
+        List<Waiting> all = waiting;
+        waiting = new ArrayList<>(1);
+        return all;
+    }
+}

@@ -1,0 +1,70 @@
+package gavel.core.opening;
+
+import gavel.core.host.Self;
+import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
+import gavel.protocol.opening.Heads;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Holds chunks back while later bids may still link to their heads, since a share of such a bid would be wasted. On the
+ * standard day that saves seven shares in eight: see journal/key-links.md. It bears only on time.
+ */
+final class Deferral {
+
+    /** A chunk waits for all but one of so many parts of the time until the last seconds, so the work drains evenly. */
+    private static final int PARTS = 8;
+
+    private final Self self;
+    private final long closeNs;
+    private final NavigableSet<ChunkState> waiting =
+            new TreeSet<>(Comparator.<ChunkState>comparingLong(state -> state.source.stampNs())
+                    .thenComparing(state -> state.id));
+
+    Deferral(Self self, long closeNs) {
+        this.self = self;
+        this.closeNs = closeNs;
+    }
+
+    /** Takes the chunk and returns true, if waiting is likely to pay. */
+    boolean holdBack(ChunkState state, Heads heads) {
+        return state.expectsLinks(heads) && waiting.add(state);
+    }
+
+    void remove(ChunkState state) {
+        waiting.remove(state);
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    /** The chunks that have waited long enough, the oldest first. After the close that is all. */
+    List<ChunkState> takeDue(boolean closed) {
+        List<ChunkState> due = new ArrayList<>();
+        while (!waiting.isEmpty() && (closed || isDue(waiting.first().source.stampNs()))) {
+            due.add(waiting.removeFirst());
+        }
+        return due;
+    }
+
+    /** The oldest chunks, for as long as too many heads are waiting. */
+    List<ChunkState> takeExcess(Heads heads) {
+        List<ChunkState> due = new ArrayList<>();
+        int count = waiting.stream().mapToInt(state -> state.headCount(heads)).sum();
+        while (count > self.host().threshold(Threshold.DEFERRED_HEADS)) {
+            due.add(waiting.removeFirst());
+            count -= due.getLast().headCount(heads);
+        }
+        return due;
+    }
+
+    private boolean isDue(long stampNs) {
+        long spareNs = closeNs - Timer.LAST_SECONDS.ns() - stampNs;
+        return self.host().wallNs() - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs - spareNs / PARTS);
+    }
+}

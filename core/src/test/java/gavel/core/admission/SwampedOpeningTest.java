@@ -1,0 +1,23 @@
+package gavel.core.admission;
+
+import static gavel.core.bidding.Batches.all;
+import static gavel.core.bidding.Batches.bidOn;
+import static gavel.core.bidding.Batches.withdrawal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.bidding.Bench;
+import org.junit.jupiter.api.Test;
+
+class SwampedOpeningTest {
+    private final Bench bench = new Bench();
+
+    @Test
+    void bidsWaitUntilTheSharesHaveCaughtUpAndWithdrawalsDoNot() {
+        assertThat(ChangesTest.send(bench, bidOn(1, 1, 1))).containsExactly("receipt");
+        bench.lanes.setSwamped(true);
+        assertThat(ChangesTest.send(bench, all(bidOn(2, 1, 1), withdrawal(1, 2))))
+                .containsExactly("busy", "receipt");
+        bench.lanes.setSwamped(false);
+        assertThat(ChangesTest.send(bench, bidOn(2, 1, 1))).containsExactly("receipt");
+    }
+}

@@ -1,0 +1,141 @@
+package gavel.protocol.opening;
+
+import gavel.protocol.bid.BidKey;
+import gavel.protocol.bid.Content;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Link;
+import gavel.protocol.lane.LaneId;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * All that following links needs of each entry, in 64 bytes, so that it reads no disk and misses the cache once a bid. A
+ * row goes by its number. A lane takes its numbers a page at a time.
+ */
+final class LinkRows {
+    /** In place of a row's or a key's number. */
+    static final int NONE = -1;
+
+    private static final int PAGE_ROWS = 128;
+
+    // A row's words. The last two hold two ints each.
+    private static final int BODY_WORDS = 4;
+    private static final int MASKED_KEY = 4;
+    private static final int U_AND_KEY = 6;
+    private static final int NEXT_AND_FROM = 7;
+    private static final int WORDS = 8;
+
+    /** One lane's rows, and what is known of its places. */
+    static final class Lane {
+        final LaneId id;
+        final int number;
+        final BitSet needless = new BitSet();
+        final BitSet forbidden = new BitSet();
+        final BitSet linking = new BitSet();
+        int length;
+        private int[] pages = {};
+
+        Lane(LaneId id, int number) {
+            this.id = id;
+            this.number = number;
+        }
+
+        int row(int place) {
+            return pages[place / PAGE_ROWS] * PAGE_ROWS + place % PAGE_ROWS;
+        }
+    }
+
+    private record Page(Lane lane, int firstPlace, long[] words) {}
+
+    private final List<Page> pages = new ArrayList<>();
+
+    /** Adds the lane's next row, with no key, and returns its number. */
+    int add(Lane lane) {
+        int page = lane.length / PAGE_ROWS;
+        if (lane.length % PAGE_ROWS == 0) {
+            lane.pages = page < lane.pages.length ? lane.pages : Arrays.copyOf(lane.pages, 2 * page + 1);
+            lane.pages[page] = pages.size();
+            long[] words = new long[PAGE_ROWS * WORDS];
+            Arrays.fill(words, NONE);
+            pages.add(new Page(lane, lane.length, words));
+        }
+        return lane.row(lane.length++);
+    }
+
+    /** Makes it the row of a well-signed, sealed entry of the key with this number. */
+    void fill(int row, Entries entries, int index, int key) {
+        ByteBuffer entry = ByteBuffer.wrap(entries.bytes());
+        int at = index * Entries.SIZE;
+        for (int word = 0; word < BODY_WORDS; word++) {
+            set(row, word, entry.getLong(at + Entries.BODY_AT + word * Long.BYTES));
+        }
+        Link link = entries.link(index);
+        set(row, MASKED_KEY, link.high());
+        set(row, MASKED_KEY + 1, link.low());
+        set(row, U_AND_KEY, pair(entry.getInt(at + Entries.U_AT), key));
+    }
+
+    Lane lane(int row) {
+        return pages.get(row / PAGE_ROWS).lane();
+    }
+
+    int place(int row) {
+        return pages.get(row / PAGE_ROWS).firstPlace() + row % PAGE_ROWS;
+    }
+
+    /** By lane and then by place, which is the same order at every validator, whatever the stamps. */
+    boolean isBefore(int row, int other) {
+        int order = lane(row).id.compareTo(lane(other).id);
+        return order != 0 ? order < 0 : place(row) < place(other);
+    }
+
+    int key(int row) {
+        return (int) get(row, U_AND_KEY);
+    }
+
+    /** The row that a bid's link decides, a member's set filed before it, or the number of a commit's set. */
+    int next(int row) {
+        return (int) (get(row, NEXT_AND_FROM) >> Integer.SIZE);
+    }
+
+    void setNext(int row, int next) {
+        set(row, NEXT_AND_FROM, pair(next, from(row)));
+    }
+
+    /** The row whose link decides a bid. A member has its index here. */
+    int from(int row) {
+        return (int) get(row, NEXT_AND_FROM);
+    }
+
+    void setFrom(int row, int from) {
+        set(row, NEXT_AND_FROM, pair(next(row), from));
+    }
+
+    Content open(int row, BidKey key) {
+        ByteBuffer body = ByteBuffer.allocate(Content.SIZE);
+        for (int word = 0; word < BODY_WORDS; word++) {
+            body.putLong(get(row, word));
+        }
+        return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body.array()));
+    }
+
+    /** The key in the link of a row that {@code key} opens, given the position that the link names. */
+    BidKey follow(int row, BidKey key, long position) {
+        return key.follow(new Link(position, get(row, MASKED_KEY), get(row, MASKED_KEY + 1)));
+    }
+
+    private long get(int row, int word) {
+        return pages.get(row / PAGE_ROWS).words()[row % PAGE_ROWS * WORDS + word];
+    }
+
+    private void set(int row, int word, long value) {
+        pages.get(row / PAGE_ROWS).words()[row % PAGE_ROWS * WORDS + word] = value;
+    }
+
+    private static long pair(int high, int low) {
+        return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
+    }
+}
