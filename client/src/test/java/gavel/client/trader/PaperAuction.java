@@ -52,6 +52,8 @@ final class PaperAuction {
         HELD,
         /** The first read comes too late, and all else goes well. */
         UNREAD,
+        /** They are taken, and no read succeeds. */
+        NEVER_READ,
         /** Nothing is read, and nothing is sent. */
         OUTAGE
     }
@@ -238,7 +240,7 @@ final class PaperAuction {
 
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
-            boolean reads = way != Way.OUTAGE && way != Way.UNREAD;
+            boolean reads = way == Way.CONFIRMED || way == Way.HELD;
             boolean timed = reads || !restarted;
             if (reads) {
                 read();
@@ -282,12 +284,14 @@ final class PaperAuction {
                         .filter(word -> now.counts(word) && !word.isHeldBack())
                         .map(word -> new Sent(present.auction(), word.entry))
                         .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
-                read();
+                if (way != Way.NEVER_READ) {
+                    read();
+                }
                 facts(present.auction()).forEach(present::apply);
             }
             View after = new View(
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
-            Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE);
+            Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE || way == Way.NEVER_READ);
             Verdicts verdicts = new Verdicts(planned, words, after, doubt, Optional.empty());
             alerts = verdicts.alerts();
             return verdicts.rows();
