@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import * as gavel from "../src/client/index.ts";
+import { noteReceipt } from "../src/client/links.ts";
 import { cents, drawing } from "./vectors.ts";
 
 const vectors = JSON.parse(
@@ -94,6 +95,29 @@ test("bids and withdrawals on lines have Java's bytes, and a bare key reads them
     assert.equal(sealerWith().read(made)?.megawatts, vector.readBack ? vector.megawatts : undefined);
     assert.equal(sealerWith(undefined, "11".repeat(32)).readBack(made), undefined);
   }
+});
+
+test("a bid links to one that has its receipt, with Java's bytes, and never to a write-only one", () => {
+  const [first, second] = vectors.entries;
+  const { lane, place, entry } = vectors.linked;
+  const sealer = sealerAt(EPOCH_MS + first.revision);
+  const seal = (vector: typeof first) =>
+    sealer.bid(
+      { ...vector, amountCents: cents(vector.amount), depositCents: cents(vector.deposit) },
+      drawing(vector.random),
+    );
+  const receipt = {
+    next: { header: { auction, lane, first: place + 3 } },
+    path: { index: 2, count: 5 },
+  } as gavel.Receipt;
+  const hasLink = ({ bytes }: gavel.Entry) => bytes.subarray(288, 312).some((byte) => byte !== 0);
+
+  const target = seal(first);
+  assert.equal(hasLink(sealer.bid(DRAFT)), false);
+  noteReceipt(target, receipt);
+  noteReceipt(sealer.bid({ ...DRAFT, writeOnly: true }), receipt);
+  assert.equal(bytesToHex(seal(second).bytes), entry);
+  assert.equal(hasLink(sealer.bid(DRAFT)), false);
 });
 
 test("what stands, how it ties and what is unfunded are Java's", () => {

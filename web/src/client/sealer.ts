@@ -9,7 +9,6 @@ import {
   BODY_AT,
   datedHeader,
   headerOf,
-  LINK_AT,
   PROOF_AT,
   plainHeader,
   SALT_AT,
@@ -21,6 +20,7 @@ import {
 import { Envelopes, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
+import { Links, masked } from "./links.ts";
 import { Digest, EntryQuestion, type QuestionBody } from "./records.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
@@ -30,7 +30,7 @@ const MOST_REVISION = 2 ** 40 - 1;
 const LAST_DATE = MOST_REVISION - 2 ** 20;
 const MAX_MEGAWATTS = 2 ** 31 - 1;
 const PADDING = new Uint8Array(16);
-const NO_LINK = new Uint8Array(SIGNATURE_AT - LINK_AT);
+
 const NO_MARK: Hex = "00".repeat(8);
 
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
@@ -73,16 +73,12 @@ export function readSeed(json: string): Uint8Array {
 export const revisionAt = (timeMs: number) =>
   Math.max(LEAST_REVISION, Math.min(Math.floor(timeMs) - EPOCH_MS, LAST_DATE));
 
-function masked(bytes: Uint8Array, mask: Hex): Uint8Array {
-  const pad = hexToBytes(mask);
-  return Uint8Array.from(bytes, (byte, at) => byte ^ (pad[at] ?? 0));
-}
-
 /** Makes and reads one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
   readonly key: Hex;
   readonly shard: number;
   readonly #seed: Uint8Array;
+  readonly #links = { readable: new Links(), writeOnly: new Links() };
   private readonly envelopes: Envelopes;
   /** The highest revision that it has sealed or seen on each line. */
   private readonly revisions = new Map<string, number>();
@@ -110,13 +106,13 @@ export class Sealer {
     const plaintext = concatBytes(money.encode(draft.amountCents), long.encode(BigInt(megawatts)), PADDING);
     if (line === undefined && !replaces) {
       check(!reference, "a bid with a reference needs a line");
-      return this.seal(plainHeader(lot, this.key, depositCents), plaintext, scalar(random(64)), random);
+      return this.seal(plainHeader(lot, this.key, depositCents), plaintext, true, random);
     }
     const place = this.placeOf(replaces ?? { lot, line: line as Line, reference });
     check(place.lot === lot && (!replaces || line === undefined), "a replacement keeps its bid's lot and line");
     const mark = reference === undefined ? place.mark : this.mark(lot, reference);
     const header = this.header({ ...place, mark, withdrawal: false, depositCents }, plaintext, random);
-    return this.seal(header, plaintext, draft.writeOnly ? scalar(random(64)) : this.randomness(header), random);
+    return this.seal(header, plaintext, draft.writeOnly ?? false, random);
   }
 
   /** Withdraws a line, given its place or any of its entries. That also overrides earlier bids which have yet to arrive. */
@@ -206,12 +202,18 @@ export class Sealer {
     return hash(domain, this.#seed, this.auction, ...parts);
   }
 
-  private seal(header: Uint8Array, plaintext: Uint8Array, r: bigint, random: Random): Entry {
+  private seal(header: Uint8Array, plaintext: Uint8Array, writeOnly: boolean, random: Random): Entry {
+    const r = writeOnly ? scalar(random(64)) : this.randomness(header);
+    const links = writeOnly ? this.#links.writeOnly : this.#links.readable;
     const { u, k } = this.envelopes.pair(r);
-    const body = masked(plaintext, hash("body-mask", this.bidKey(header, u, k), u.subarray(0, 4)));
+    const key = this.bidKey(header, u, k);
+    const body = masked(plaintext, hash("body-mask", key, u.subarray(0, 4)));
     const front = concatBytes(header, u, body);
     const label = hash("label-bid", slotOf(this.auction, this.shard, front));
-    return this.sign(front, concatBytes(this.envelopes.prove(label, u, body, r, scalar(random(64))), NO_LINK));
+    const proof = this.envelopes.prove(label, u, body, r, scalar(random(64)));
+    const entry = this.sign(front, concatBytes(proof, links.next(key)));
+    links.expect(entry, key);
+    return entry;
   }
 
   private sign(front: Uint8Array, proofAndLink: Uint8Array): Entry {

@@ -2,6 +2,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import type { Cluster } from "./cluster.ts";
 import { type Codec, check, decode, type Hex } from "./codec.ts";
 import type { Entry } from "./entry.ts";
+import { noteReceipt } from "./links.ts";
 import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
 import {
   Answers,
@@ -126,7 +127,9 @@ export class Validator {
       const next = reply.certificates[answer.certificate];
       check(next !== undefined, "an answer names a certificate that is not there");
       const receipt = { next, path: answer.path };
-      return { type: "acknowledged", receipt, rank: verifyReceipt(this.cluster, entry, receipt, verified) };
+      const rank = verifyReceipt(this.cluster, entry, receipt, verified);
+      noteReceipt(entry, receipt);
+      return { type: "acknowledged", receipt, rank };
     });
   }
 

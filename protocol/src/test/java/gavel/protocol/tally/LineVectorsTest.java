@@ -10,13 +10,21 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Linker;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.FileFormat;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +51,7 @@ class LineVectorsTest {
             List<Dated> revisions,
             List<Further> furtherLines,
             List<Sealed> entries,
+            Linked linked,
             List<Book> books) {}
 
     /** The time is text, since it is beyond a JavaScript number. */
@@ -65,6 +74,9 @@ class LineVectorsTest {
             Digest slot,
             byte[] entry,
             Optional<Money> readBack) {}
+
+    /** The second of the entries, as it is sent once the first has a receipt for this place. */
+    record Linked(LaneId lane, int place, byte[] entry) {}
 
     /** One account's entries in rank order. The lists have positions among them, and -1 for none. */
     record Book(
@@ -126,7 +138,38 @@ class LineVectorsTest {
                         sealed(0, Line.numbered(300), new Revision(Revision.MOST), "a", Optional.of(Money.MAX), false),
                         sealed(1, Line.FIRST, new Revision(Revision.LEAST), "a", Optional.of(AMOUNT), true),
                         sealed(2, further.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
+                linked(now, further.line()),
                 IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList());
+    }
+
+    private Linked linked(Revision now, Line further) {
+        Prepared first = prepared(Sealer.Value.bid(bidder, 2, Line.FIRST, now, Entries.NO_MARK, AMOUNT, DEPOSIT));
+        Prepared second = prepared(Sealer.Value.bid(bidder, 2, further, now, secrets.mark(2, "süd/7"), AMOUNT, DEPOSIT)
+                .withMegawatts(673));
+        LaneId lane = new LaneId(3, 258);
+        int place = 70_000;
+        MerkleTree tree = Prepared.signed(List.of(first)).tree();
+        ReceiptHeader header = new ReceiptHeader(
+                auction,
+                bidder.shard(),
+                lane,
+                2,
+                place + 1,
+                0,
+                Digest.ZERO,
+                new ReceiptHeader.Link(Digest.ZERO, tree.root(), NOW_NS));
+        Linker linker = new Linker(_ -> true);
+        linker.acknowledged(first, new Receipt(new CertifiedHeader(header, new Certificate(List.of())), tree.path(0)));
+        linker.link(second);
+        return new Linked(lane, place, Prepared.signed(List.of(second)).bytes());
+    }
+
+    private Prepared prepared(Sealer.Value value) {
+        return sealer.prepare(
+                        List.of(value),
+                        false,
+                        new Random(value.revision().value() + value.line().low()))
+                .getFirst();
     }
 
     private Further further(int lot, Money amount, String reference, int twin) {

@@ -1,0 +1,57 @@
+/**
+ * Key links, as in docs/wire-format.md. A bid carries the key of an earlier one, so that validators need no shares of that.
+ * They cannot see what a link hides, so it is safe only because nothing but a verified receipt makes a target.
+ */
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { type Hex, int } from "./codec.ts";
+import { type Entry, LINK_AT, SIGNATURE_AT } from "./entry.ts";
+import { hash } from "./hash.ts";
+import type { Receipt } from "./records.ts";
+
+const NO_LINK = new Uint8Array(SIGNATURE_AT - LINK_AT);
+const BOOTS = 2 ** 24;
+
+interface Target {
+  position: Uint8Array;
+  key: Hex;
+}
+
+const awaitingReceipts = new WeakMap<Entry, { auction: Hex; leaf: Hex; key: Hex; targets: Target[] }>();
+
+export function masked(bytes: Uint8Array, mask: Hex): Uint8Array {
+  const pad = hexToBytes(mask);
+  return Uint8Array.from(bytes, (byte, at) => byte ^ (pad[at] ?? 0));
+}
+
+/** For the bids of one key in one auction. Write-only bids need one of their own, or the key could read them through a link. */
+export class Links {
+  readonly #targets: Target[] = [];
+
+  /** The link of a new bid that has this key. */
+  next(key: Hex): Uint8Array {
+    const target = this.#targets.pop();
+    return target
+      ? concatBytes(target.position, masked(hexToBytes(target.key), hash("link-mask", key, target.position)))
+      : NO_LINK;
+  }
+
+  /** The bid becomes a target when its receipt comes. */
+  expect(entry: Entry, key: Hex): void {
+    const leaf = hash("entry", entry.bytes);
+    awaitingReceipts.set(entry, { auction: entry.auction, leaf, key, targets: this.#targets });
+  }
+}
+
+/** The receipt must have been verified for the entry. */
+export function noteReceipt(entry: Entry, { next, path }: Receipt): void {
+  const bid = awaitingReceipts.get(entry);
+  const { auction, lane, first } = next.header;
+  awaitingReceipts.delete(entry);
+  if (bid?.auction === auction && bid.leaf === hash("entry", entry.bytes) && lane.boot < BOOTS) {
+    const place = first - path.count + path.index;
+    bid.targets.push({
+      position: concatBytes(int.encode(lane.owner * BOOTS + lane.boot), int.encode(place)),
+      key: bid.key,
+    });
+  }
+}
