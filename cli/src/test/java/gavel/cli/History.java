@@ -118,6 +118,17 @@ record History(String title, List<String> steps) {
         private void happen(String event, String rest) throws Exception {
             switch (event) {
                 case "backup" -> backUp();
+                case "newcomer" -> {
+                    machines.put("other", venue.path(player.name + "-newcomer"));
+                    venue.ok(
+                            "account",
+                            "create",
+                            player.name,
+                            "--dir",
+                            machines.get("other"),
+                            "--from-key",
+                            player.home.resolve("key-2.json"));
+                }
                 case "theft" -> machines.put("thief", Market.copy(player.home));
                 case "side" -> values.put("{side}", player.listSide());
                 case "postpone" ->

@@ -39,6 +39,8 @@ final class Weather implements SocketWatcher {
     enum Fault {
         /** Entries stay on their way until the test delivers them. The sender gives up at once, as it would in the end. */
         HELD,
+        /** The first request of entries, which has a small book's members, is spared the other faults. They meet its commit. */
+        COMMIT,
         /** Validators neither list the account's entries nor tell the time. */
         UNREAD,
         /** The same until an entry reaches them. Then two of the four do. */
@@ -84,7 +86,9 @@ final class Weather implements SocketWatcher {
     boolean lets(int validator, Incoming request) {
         String address = request.address();
         Matcher entries = ENTRIES.matcher(address);
-        if (entries.matches()) {
+        if (entries.matches() && faults.contains(Fault.COMMIT) && !hasEntry) {
+            hasEntry = true;
+        } else if (entries.matches()) {
             beforeEntries.run();
             hasEntry = true;
             if (faults.contains(Fault.TOO_LATE)) {
@@ -202,10 +206,13 @@ final class Weather implements SocketWatcher {
         readBody(request, body -> {
             Entries entries = new Entries(body);
             List<Held> held = IntStream.range(0, entries.count())
+                    .filter(i -> entries.isCommit(i) || !faults.contains(Fault.COMMIT))
                     .mapToObj(i -> new Held(auction, entries.only(i)))
                     .toList();
             everHeld.addAll(held);
-            tellHolder(held);
+            if (!held.isEmpty()) {
+                tellHolder(held);
+            }
             fail(request);
         });
     }

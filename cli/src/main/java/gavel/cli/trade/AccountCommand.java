@@ -3,28 +3,33 @@ package gavel.cli.trade;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
+import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Award;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.file.KeyFile;
-import gavel.protocol.tally.LotResult;
-import gavel.protocol.tally.Offer;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Product;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -109,25 +114,45 @@ public final class AccountCommand {
 
     @Command(
             name = "show",
-            description = "Show the account's funds. It exits with 1 if the deposits exceed them.",
+            description = "Show the account's funds. It exits with 1 if its deposits and exposure exceed them.",
             footer = "  gavel account show --account hydro")
     static final class Show extends TraderAction {
-        record Funds(Balance balance, Money free, Optional<Money> excess, Optional<Digest> handedOverTo) {}
+        /** The exposure is the most that the bids under credit limits could be charged, which validators cannot see */
+        record Funds(
+                Balance balance,
+                Money free,
+                Optional<Money> exposure,
+                Optional<Money> excess,
+                Optional<Digest> handedOverTo) {}
 
         @Override
         protected Exit run(Client client, Trader trader) {
             var successor = client.reader().successor();
             AccountInfo account = trader.countedAccount();
             Balance balance = account.balance();
-            Funds funds = new Funds(balance, balance.free(), excess(trader, account), Futures.await(successor));
+            List<Statement> statements = statements(trader, account);
+            Optional<Money> exposure = statements.stream()
+                    .flatMap(it -> it.exposure().stream())
+                    .reduce((one, other) -> new Money(Math.min(Money.MAX_CENTS, one.cents() + other.cents())));
+            Money free = new Money(Math.max(
+                    0, balance.free().cents() - exposure.orElse(Money.ZERO).cents()));
+            Funds funds = new Funds(
+                    balance,
+                    free,
+                    exposure,
+                    statements.stream()
+                            .flatMap(it -> it.caveats().excess().stream())
+                            .findFirst(),
+                    Futures.await(successor));
             print(funds, out -> {
                 funds.handedOverTo()
                         .ifPresent(heir -> out.println("This cluster has handed over to cluster " + heir
                                 + ", so these figures are old. Ask the exchange for the new cluster file."));
                 out.println(balance.account() + (balance.suspended() ? " (suspended)" : ""));
                 String line = "  %-18s %18s%n";
-                out.printf(line, "free", balance.free());
+                out.printf(line, "free", free);
                 out.printf(line, "held as deposits", balance.held());
+                exposure.ifPresent(most -> out.printf(line, "exposure", most));
                 funds.excess().ifPresent(excess -> out.printf(line, "overdrawn by", excess));
                 out.printf(line, "charged so far", balance.charged());
                 out.printf(line, "paid out so far", balance.paidOut());
@@ -135,25 +160,36 @@ public final class AccountCommand {
                 balance.deposit().ifPresent(flat -> out.printf(line, "flat deposit", flat));
             });
             Exit freshness = unlessOutOfDate(client);
+            Optional<String> doubt = statements.stream()
+                    .flatMap(it -> it.caveats().doubt().stream())
+                    .findFirst();
+            doubt.ifPresent(
+                    why -> note("The bids could not be read, so these figures may be out of date: " + why + "."));
             if (funds.excess().isEmpty()) {
-                return freshness;
+                return doubt.isPresent() ? Exit.UNAVAILABLE : freshness;
             }
-            remark(Caveats.overdraft(funds.excess().get()));
+            remark(
+                    exposure.isPresent()
+                            ? Caveats.overexposure(funds.excess().get())
+                            : Caveats.overdraft(funds.excess().get()));
             return Exit.FAILED;
         }
 
-        /** The balance alone cannot tell, since a waiting payout's money still serves the auctions listed before it. */
-        private static Optional<Money> excess(Trader trader, AccountInfo account) {
-            if (account.balance().held().compareTo(account.balance().funds()) <= 0) {
-                return Optional.empty();
-            }
-            return trader.auctions().stream()
-                    .filter(auction -> account.admission(auction.id()).isPresent())
-                    .findFirst()
-                    .flatMap(auction -> trader.bids(auction)
-                            .statement(Progress.NONE)
-                            .caveats()
-                            .excess());
+        /**
+         * Those of the auctions where the balance alone cannot tell whether the funds suffice. It shows no exposure, and a waiting
+         * payout's money still serves the auctions listed before it.
+         */
+        private static List<Statement> statements(Trader trader, AccountInfo account) {
+            boolean mayExceed =
+                    account.balance().held().compareTo(account.balance().funds()) > 0;
+            return account.admissions().isEmpty()
+                    ? List.of()
+                    : trader.auctions().stream()
+                            .filter(auction -> account.admission(auction.id()).isPresent())
+                            .map(trader::bids)
+                            .filter(bids -> mayExceed || bids.listing().market().collateral() == Collateral.LIMIT)
+                            .map(bids -> bids.statement(Progress.NONE))
+                            .toList();
         }
     }
 
@@ -162,7 +198,16 @@ public final class AccountCommand {
             description = "Show the lots that the account won in an auction, and what it owes for them.",
             footer = "  gavel account winnings --account hydro --auction 2027-03-01")
     static final class Winnings extends TraderAction {
-        record Won(String lot, Money price, Digest slot) {}
+        /** A divisible lot has megawatts, and any other the slot of its one winning bid. */
+        record Won(
+                String lot,
+                Money price,
+                Optional<Digest> slot,
+                Optional<Product> product,
+                Optional<Long> asked,
+                Optional<Integer> filled,
+                Money charge,
+                List<Award.Part> bids) {}
 
         record Bill(Digest auction, List<Won> lots, String owed) {}
 
@@ -175,15 +220,12 @@ public final class AccountCommand {
         @Override
         protected Exit run(Client client, Trader trader) {
             AuctionInfo auction = which.closed(client);
-            List<Won> won = trader.winnings(auction).stream().map(Winnings::won).toList();
-            String owed = Words.sum(won.stream().map(Won::price));
-            Report<Won> report = new Report<Won>()
-                    .column("lot", Won::lot)
-                    .column("price", Won::price)
-                    .column("slot", Won::slot);
+            List<Award> won = trader.awards(auction);
+            String owed = Words.sum(won.stream().map(Award::charge));
+            Report<Award> report = report(trader.bids(auction).listing());
             table.print(
                     this,
-                    new Bill(auction.id(), won, owed),
+                    new Bill(auction.id(), won.stream().map(Winnings::won).toList(), owed),
                     table.isText() ? report : report.exportOf(auction.id()),
                     won,
                     "%s won %s in %s and owes %s, which settlement takes from its funds."
@@ -191,9 +233,41 @@ public final class AccountCommand {
             return Exit.OK;
         }
 
-        private static Won won(LotResult lot) {
-            Offer offer = lot.winner().orElseThrow();
-            return new Won(lot.lot(), offer.amount(), offer.slot());
+        private static Report<Award> report(Listing listing) {
+            Report<Award> report =
+                    new Report<Award>().column("lot", award -> award.lot().name());
+            if (LotColumns.apply(listing)) {
+                LotColumns.add(report, Award::lot);
+            }
+            report.column("price", Award::price);
+            if (listing.hasDivisibleLots()) {
+                report.column("asked", award -> won(award).asked())
+                        .column("filled", award -> won(award).filled())
+                        .column("charge", Award::charge)
+                        .column(
+                                "references",
+                                award -> award.bids().stream()
+                                        .map(Award.Part::reference)
+                                        .filter(text -> !text.isEmpty())
+                                        .distinct()
+                                        .collect(Collectors.joining("; ")));
+            }
+            return listing.lots().stream().allMatch(Listing.Lot::isDivisible)
+                    ? report
+                    : report.column("slot", award -> won(award).slot());
+        }
+
+        private static Won won(Award award) {
+            boolean divisible = award.lot().isDivisible();
+            return new Won(
+                    award.lot().name(),
+                    award.price(),
+                    Optional.of(award.bids().getFirst().slot()).filter(_ -> !divisible),
+                    award.lot().product(),
+                    Optional.of(award.askedMw()).filter(_ -> divisible),
+                    Optional.of(award.wonMw()).filter(_ -> divisible),
+                    award.charge(),
+                    award.bids());
         }
     }
 }

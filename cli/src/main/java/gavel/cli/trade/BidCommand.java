@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
             Placing.One.class,
             BidCommand.Preview.class,
             Placing.File.class,
+            Placing.Book.class,
             BidCommand.Own.class,
             Changing.Replace.class,
             Changing.Withdraw.class,
@@ -41,7 +42,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class BidCommand {
     static final String WHICH = "The bid's reference, its lot, or the first 6 or more digits of its slot.";
-    static final String COLUMNS = "Columns lot and amount, and optionally deposit, reference and line.";
+    static final String COLUMNS = "Columns lot and amount, and optionally quantity, deposit, reference and line.";
 
     @Command(
             name = "preview",
@@ -58,11 +59,13 @@ public final class BidCommand {
         @Override
         protected Exit run() {
             List<Wish> wishes = rows(Wish.FILE, file);
-            Report<Wish> report = new Report<Wish>()
-                    .column("lot", Wish::lot)
-                    .column("amount", Wish::amount)
-                    .column("deposit", Wish::deposit)
-                    .column("reference", Wish::reference);
+            Report<Wish> report = new Report<Wish>().column("lot", Wish::lot).column("amount", Wish::amount);
+            long askedMw =
+                    wishes.stream().mapToLong(wish -> wish.quantity().orElse(0)).sum();
+            if (askedMw > 0) {
+                report.column("quantity", Wish::quantity);
+            }
+            report.column("deposit", Wish::deposit).column("reference", Wish::reference);
             if (wishes.stream().anyMatch(wish -> !wish.line().isEmpty())) {
                 report.column("line", Wish::line);
             }
@@ -74,7 +77,9 @@ public final class BidCommand {
                     "%s, for %s in all."
                             .formatted(
                                     Words.count(wishes.size(), "bid"),
-                                    Words.sum(wishes.stream().map(Wish::amount))));
+                                    askedMw > 0
+                                            ? askedMw + " MW"
+                                            : Words.sum(wishes.stream().map(Wish::amount))));
             return Exit.OK;
         }
     }
@@ -101,13 +106,17 @@ public final class BidCommand {
                     .sorted(Comparator.comparing(
                             bid -> bid.rank().orElse(null), Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
                     .toList();
-            Report<OwnBid> report = BidRow.report(table);
+            Report<OwnBid> report = BidRow.report(table, trader.bids(auction).listing());
             table.print(
                     this,
                     BidRow.of(bids),
                     table.isText() ? report : report.exportOf(auction.id()),
                     bids,
                     "In " + auction.name() + ", " + BidRow.tally(bids) + "."
+                            + statement
+                                    .exposure()
+                                    .map(most -> " Their exposure is " + most + ".")
+                                    .orElse("")
                             + auction.reason()
                                     .map(why -> " It was cancelled (" + why
                                             + "), so none counts and every deposit is free.")

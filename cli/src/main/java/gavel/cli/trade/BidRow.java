@@ -1,13 +1,17 @@
 package gavel.cli.trade;
 
+import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
 import gavel.client.sheet.Report;
 import gavel.client.trader.OwnBid;
+import gavel.client.trader.Plan;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.market.Collateral;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.List;
@@ -22,6 +26,8 @@ record BidRow(
         String lot,
         String line,
         Optional<Money> amount,
+        Optional<Integer> quantity,
+        Optional<Integer> filled,
         Money deposit,
         String reference,
         OwnBid.State state,
@@ -45,6 +51,8 @@ record BidRow(
                 bid.lot(),
                 bid.line(),
                 bid.amount(),
+                bid.quantity(),
+                bid.filled(),
                 bid.deposit(),
                 bid.reference(),
                 bid.state(),
@@ -61,12 +69,22 @@ record BidRow(
         return bids.stream().map(BidRow::of).toList();
     }
 
-    static Report<OwnBid> report(TableOptions table) {
-        return new Report<OwnBid>()
-                .column("lot", OwnBid::lot)
-                .column("amount", OwnBid::amount)
-                .column("deposit", OwnBid::deposit)
-                .column("reference", OwnBid::reference)
+    static Report<OwnBid> report(TableOptions table, Listing listing) {
+        Report<OwnBid> report = new Report<OwnBid>().column("lot", OwnBid::lot);
+        if (LotColumns.apply(listing) && !table.isText()) {
+            Map<String, Listing.Lot> lots =
+                    listing.lots().stream().collect(Collectors.toMap(Listing.Lot::name, lot -> lot));
+            // A postponement may have dropped a bid's lot.
+            LotColumns.add(report, bid -> lots.computeIfAbsent(bid.lot(), Listing.Lot::named));
+        }
+        report.column("amount", OwnBid::amount);
+        if (listing.hasDivisibleLots()) {
+            report.column("quantity", OwnBid::quantity).column("filled", OwnBid::filled);
+        }
+        if (hasDeposits(listing)) {
+            report.column("deposit", OwnBid::deposit);
+        }
+        return report.column("reference", OwnBid::reference)
                 .column("state", bid -> table.isText() ? inWords(bid) : bid.describe())
                 .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
                 .column("slot", bid -> table.slot(bid.slot()))
@@ -94,11 +112,11 @@ record BidRow(
     }
 
     /** One bid by itself. */
-    static String sentence(OwnBid bid) {
-        return "%s, deposit %s: %s%s%nslot %s"
+    static String sentence(OwnBid bid, Listing listing) {
+        return "%s%s: %s%s%nslot %s"
                 .formatted(
-                        named(bid.amount(), bid.lot()),
-                        bid.deposit(),
+                        named(bid.amount(), bid.quantity(), bid.lot()),
+                        hasDeposits(listing) ? ", deposit " + bid.deposit() : "",
                         inWords(bid),
                         bid.rank()
                                 .filter(_ -> bid.state() == OwnBid.State.ACKNOWLEDGED
@@ -108,8 +126,13 @@ record BidRow(
                         bid.slot());
     }
 
-    static String named(Optional<Money> amount, String lot) {
-        return amount.map(Money::toString).orElse("a bid") + " on " + lot;
+    static String named(Plan.Step step) {
+        return named(step.amount(), step.quantity(), step.lot());
+    }
+
+    static String named(Optional<Money> amount, Optional<Integer> quantity, String lot) {
+        return quantity.map(mw -> mw + " MW at ").orElse("")
+                + amount.map(Money::toString).orElse("a bid") + " on " + lot;
     }
 
     /** A line that the library chose is 32 digits, which would crowd a terminal. The slot names such a bid. */
@@ -127,5 +150,9 @@ record BidRow(
 
     private static String explained(String lead, Optional<Reason> reason) {
         return reason.map(why -> lead + why.explanation()).orElse("");
+    }
+
+    private static boolean hasDeposits(Listing listing) {
+        return listing.market().collateral() == Collateral.DEPOSIT;
     }
 }

@@ -127,6 +127,13 @@ abstract class Changing extends Sending {
                 description = "The new amount. A file has it in the column amount.")
         private @Nullable Money amount;
 
+        @Option(
+                names = "--quantity",
+                paramLabel = "MW",
+                converter = Megawatts.class,
+                description = "Whole MW, on a lot that is sold by the megawatt. AMOUNT is then the price for each MWh.")
+        private @Nullable Integer quantity;
+
         @Option(names = "--deposit", paramLabel = "AMOUNT", description = "Default: the old bid's.")
         private @Nullable Money deposit;
 
@@ -143,13 +150,17 @@ abstract class Changing extends Sending {
             if (amount == null) {
                 throw new Failure(Exit.BAD_INPUT, "give the new AMOUNT after the BID, or name a file with --file");
             }
-            return new Request.Replace(List.of(new Repricing(bid, amount, Optional.ofNullable(deposit))));
+            return new Request.Replace(List.of(new Repricing(
+                    bid, amount, Optional.ofNullable(quantity), Optional.ofNullable(deposit), Optional.empty())));
         }
 
         @Override
         Request many(Path file) {
             if (deposit != null) {
                 throw new Failure(Exit.BAD_INPUT, "with --file, give new deposits in its column deposit");
+            }
+            if (quantity != null) {
+                throw new Failure(Exit.BAD_INPUT, "with --file, give quantities in its column quantity");
             }
             return new Request.Replace(rows(Repricing.FILE, file));
         }

@@ -15,6 +15,7 @@ import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ abstract class Placing extends Sending {
     private String leftOut(Plan.Step step) {
         return "Not placed again: %s%s: %s.%s"
                 .formatted(
-                        BidRow.named(step.amount(), step.lot()),
+                        BidRow.named(step),
                         step.reference().isEmpty() ? "" : " (" + step.reference() + ")",
                         step.whyLeftOut().orElse("you left it out"),
                         step.slips().stream()
@@ -64,10 +65,8 @@ abstract class Placing extends Sending {
         String summary = "In " + outcome.auction().name() + ", " + BidRow.tally(outcome.bids()) + "." + repeats;
         printTable(outcome, table, new Sent(outcome), summary);
         outcome.rows().stream()
-                .flatMap(row -> successor(row)
-                        .map(it -> "Passed over: "
-                                + BidRow.named(row.step().amount(), row.step().lot()) + ", since " + it)
-                        .stream())
+                .flatMap(row ->
+                        successor(row).map(it -> "Passed over: " + BidRow.named(row.step()) + ", since " + it).stream())
                 .limit(MOST_SHOWN)
                 .forEach(this::remark);
     }
@@ -82,6 +81,13 @@ abstract class Placing extends Sending {
 
         @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 1234.50 or 1234,50.")
         private Money amount;
+
+        @Option(
+                names = "--quantity",
+                paramLabel = "MW",
+                converter = Megawatts.class,
+                description = "Whole MW, on a lot that is sold by the megawatt. AMOUNT is then the price for each MWh.")
+        private @Nullable Integer quantity;
 
         @Option(
                 names = "--deposit",
@@ -104,8 +110,9 @@ abstract class Placing extends Sending {
 
         @Override
         Request request(Trader trader) {
-            return new Request.Place(List.of(Wish.of(lot, amount, Optional.ofNullable(deposit), reference)
-                    .onLine(line)));
+            Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference)
+                    .onLine(line);
+            return new Request.Place(List.of(quantity == null ? wish : wish.withQuantity(quantity)));
         }
 
         @Override
@@ -154,6 +161,71 @@ abstract class Placing extends Sending {
         @Override
         void report(Client client, Outcome outcome) {
             printAll(outcome, table);
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = "Make the account's bids equal to a CSV or xlsx file, all or nothing. "
+                    + "It withdraws every bid that the file lacks, so a file with only its headings withdraws all.",
+            footer = "  gavel bid set book.csv --account hydro --auction 2027-03-01")
+    static final class Book extends Placing {
+        /** What a script gets. The bids include those that the book withdrew. */
+        record Booked(
+                List<BidRow> bids,
+                long added,
+                long changed,
+                long unchanged,
+                long withdrawn,
+                Optional<Digest> commit,
+                Optional<String> doubt) {}
+
+        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
+        private Path file;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        Request request(Trader trader) {
+            trader.warmUp();
+            return new Request.Book(rows(Wish.BOOK, file));
+        }
+
+        @Override
+        void report(Client client, Outcome outcome) {
+            Booked booked = new Booked(
+                    BidRow.of(outcome.bids()),
+                    count(outcome, Plan.Action.PLACE),
+                    count(outcome, Plan.Action.REPLACE),
+                    count(outcome, Plan.Action.KEEP) + count(outcome, Plan.Action.REPEAT),
+                    count(outcome, Plan.Action.WITHDRAW),
+                    outcome.commit(),
+                    outcome.caveats().doubt());
+            boolean isSet = outcome.rows().stream().noneMatch(Sending::isAmiss)
+                    && booked.doubt().isEmpty();
+            String summary = "In %s, the book %s: %d added, %d changed, %d unchanged, %d withdrawn."
+                    .formatted(
+                            outcome.auction().name(),
+                            isSet ? "is set" : "is not confirmed as you sent it",
+                            booked.added(),
+                            booked.changed(),
+                            booked.unchanged(),
+                            booked.withdrawn());
+            printTable(
+                    outcome,
+                    table,
+                    booked,
+                    summary
+                            + booked.commit()
+                                    .map(slot -> "%nslot %s".formatted(slot))
+                                    .orElse(""));
+        }
+
+        private static long count(Outcome outcome, Plan.Action action) {
+            return outcome.rows().stream()
+                    .filter(row -> row.step().action() == action)
+                    .count();
         }
     }
 

@@ -19,11 +19,14 @@ import gavel.client.trader.OwnBid;
 import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
+import gavel.protocol.Listing;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /** A command that sends one request, and reports what came of it. */
@@ -34,6 +37,9 @@ abstract class Sending extends TraderAction {
     private AuctionOption which;
 
     private final Moment typed = Moment.now();
+
+    /** The terms of the auction that the request went to. */
+    private @Nullable Listing listing;
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -75,7 +81,7 @@ abstract class Sending extends TraderAction {
             throw explained(e);
         } catch (ClusterException e) {
             if (e.isRefusal()
-                    || !(request instanceof Request.Place)
+                    || !(request instanceof Request.Place || request instanceof Request.Book)
                     || consent().kinds().contains(Slip.Kind.UNREAD)) {
                 throw e;
             }
@@ -83,6 +89,7 @@ abstract class Sending extends TraderAction {
                     Exit.UNAVAILABLE,
                     e.getMessage() + ". Give the command again, or bid without a read with --allow unread");
         }
+        listing = trader.bids(outcome.auction()).listing();
         report(client, outcome);
         return finish(outcome);
     }
@@ -135,13 +142,14 @@ abstract class Sending extends TraderAction {
                 // A change that had no receipt has been finished by now.
                 .flatMap(bid -> bid.change()
                         .filter(change -> !change.failed())
-                        .map(change -> Optional.of(change.amount()).filter(_ -> !change.withdrawal()))
-                        .orElseGet(() -> Optional.of(bid.amount())))
-                .map(amount -> BidRow.named(amount, row.step().lot()) + " has taken its place");
+                        .map(change -> Optional.of(BidRow.named(change.amount(), change.quantity(), bid.lot()))
+                                .filter(_ -> !change.withdrawal()))
+                        .orElseGet(() -> Optional.of(BidRow.named(bid.amount(), bid.quantity(), bid.lot()))))
+                .map(bid -> bid + " has taken its place");
     }
 
     final void printOne(OwnBid bid) {
-        print(BidRow.of(bid), out -> out.println(BidRow.sentence(bid)));
+        print(BidRow.of(bid), out -> out.println(BidRow.sentence(bid, Objects.requireNonNull(listing))));
     }
 
     /** At a terminal, a long table shows only the bids that are not in order. */
@@ -151,7 +159,7 @@ abstract class Sending extends TraderAction {
                 .flatMap(row -> row.bid().stream())
                 .toList();
         try {
-            table.print(this, value, BidRow.report(table), shown, summary);
+            table.print(this, value, BidRow.report(table, Objects.requireNonNull(listing)), shown, summary);
         } catch (UncheckedIOException e) {
             // Its own exit code would say that nothing was sent.
             note(summary);

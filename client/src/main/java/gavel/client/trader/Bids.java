@@ -57,6 +57,14 @@ public final class Bids {
         return place(wishes, new Consent(anyAmount, false), progress);
     }
 
+    /**
+     * Makes the account's bids equal to the book, all or nothing. It also throws ClusterException if the book could not be
+     * committed. The bids are then as they were, and nothing sends it later.
+     */
+    public Outcome set(List<Wish> book, Consent consent, Progress progress) {
+        return send(new Request.Book(book), consent, progress);
+    }
+
     /** Replaces the bid with this reference, lot or start of a slot, and returns the new one. */
     public OwnBid replace(String which, Money amount, Optional<Money> deposit, boolean anyAmount) {
         Consent consent = new Consent(anyAmount, false);
@@ -156,8 +164,12 @@ public final class Bids {
 
     /** The lots' names, from the folder if it has them. */
     public List<String> lots() {
-        return new ListingRead(trader, auction.info())
-                .terms().listing().lots().stream().map(Listing.Lot::name).toList();
+        return listing().lots().stream().map(Listing.Lot::name).toList();
+    }
+
+    /** From the folder if it has it. */
+    public Listing listing() {
+        return new ListingRead(trader, auction.info()).terms().listing();
     }
 
     /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
@@ -225,6 +237,7 @@ public final class Bids {
                         .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED))
                         .toList(),
                 view.earlier(),
+                auction.exposure(view),
                 auction.caveats(view, reading, List.of(), unwritten)));
     }
 }

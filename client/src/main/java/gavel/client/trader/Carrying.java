@@ -94,11 +94,11 @@ final class Carrying {
         } else if (word.amount.isEmpty()) {
             return new Check(Optional.of("only the folder that sealed it can read its amount"), List.of());
         }
-        Money amount = word.amount.get();
+        Ask amount = word.amount.get();
         List<Slip> slips = new ArrayList<>();
         planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
-        planner.outOfRange(lot, amount, where).ifPresent(slips::add);
-        return new Check(Planner.uncovered(amount, Optional.of(planner.depositAfter(word))), slips);
+        planner.outOfRange(lot, amount.price(), where).ifPresent(slips::add);
+        return new Check(planner.uncovered(lot, amount, planner.depositAfter(word)), slips);
     }
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
@@ -151,7 +151,7 @@ final class Carrying {
     /** The trader may be relying on this command, so it is told of each void bid until it has decided about that lot. */
     private void leaveOut(LineView line) {
         OwnBid bid = line.bid().orElseThrow();
-        Step step = Planner.step(Action.CARRY, line, bid.reference(), bid.amount(), bid.deposit(), List.of());
+        Step step = Planner.step(Action.CARRY, line, bid.reference(), bid.ask(), bid.deposit(), List.of());
         planner.add(step.leftOut(planner.unlisted(bid.lot())
                 .or(() -> line.top()
                         .flatMap(view::whyVoid)

@@ -8,7 +8,7 @@ import java.util.Optional;
  * What a trader must be told beside the states of its bids.
  *
  * @param doubt why they may be out of date, if no quorum could be read
- * @param excess by how much the deposits in all unsettled auctions exceed the funds. Some bids may then be unfunded
+ * @param excess by how much the deposits and exposures in all unsettled auctions exceed the funds. Some bids may then be unfunded
  * @param alerts sentences on what the trader has to put right, among them the excess, and a refusal to be read at all
  * @param notes sentences on trouble that changes no answer, such as a cache that could not be written
  */
@@ -17,5 +17,15 @@ public record Caveats(Optional<String> doubt, Optional<Money> excess, List<Strin
     public static String overdraft(Money excess) {
         return "the account's deposits exceed its funds by " + excess
                 + ", so some bids may be unfunded: withdraw some, or lower their deposits";
+    }
+
+    /** The same where a credit limit is part of it. */
+    public static String overexposure(Money excess) {
+        return "the account's bids could cost " + excess
+                + " more than its funds, so the cheapest may be unfunded: withdraw or lower some";
+    }
+
+    Caveats orInDoubt(Optional<String> why) {
+        return new Caveats(doubt.or(() -> why), excess, alerts, notes);
     }
 }

@@ -34,8 +34,20 @@ final class Changing {
     }
 
     void replace(List<Repricing> repricings) {
-        repricings.forEach(row -> planner.noteDeposit(row.amount(), row.deposit()));
+        repricings.stream()
+                .filter(row -> row.deposit().isPresent())
+                .forEach(row ->
+                        planner.noteDeposit(lotOf(row.bid()), new Ask(row.amount(), row.quantity()), row.deposit()));
         inTurn(repricings, Repricing::bid, this::replace);
+    }
+
+    private String lotOf(BidName name) {
+        return name.lot().isEmpty()
+                ? finder.find(name, Set.of()).lines().stream()
+                        .map(line -> line.id().lot())
+                        .findFirst()
+                        .orElse("")
+                : name.lot();
     }
 
     void withdraw(List<BidName> names) {
@@ -86,25 +98,27 @@ final class Changing {
             String lot = line.id().lot();
             Money kept = new Carrying(planner).deposit(old);
             Money deposit = row.deposit().orElse(kept);
-            Optional<String> problem = Planner.uncovered(row.amount(), Optional.of(deposit));
+            Ask ask = new Ask(row.amount(), row.quantity());
+            Optional<String> problem = planner.setting
+                    .terms()
+                    .misfit(lot, row.quantity())
+                    .or(() -> planner.needless(row.deposit()))
+                    .or(() -> planner.uncovered(lot, ask, deposit));
             if (problem.isPresent()) {
                 return mistake(name, problem.get());
             }
             UnaryOperator<String> where =
                     text -> name.mistake(name.row().isEmpty() ? "lot " + lot + ": " + text : text);
-            boolean sameAmount = view.counts(old) && old.amount.equals(Optional.of(row.amount()));
+            boolean sameAmount = view.counts(old) && old.amount.equals(Optional.of(ask));
             // A deposit that stays was not chosen for this amount, and refusing the amount would tell more than it
             // does.
             List<Slip> slips = Stream.of(
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
-                            planner
-                                    .telling(lot, row.amount(), deposit, where)
-                                    .filter(_ -> !deposit.equals(kept))
-                                    .stream())
+                            planner.telling(lot, ask, deposit, where).filter(_ -> !deposit.equals(kept)).stream())
                     .flatMap(some -> some)
                     .toList();
             String reference = reference(name, old);
-            Optional<Money> amount = Optional.of(row.amount());
+            Optional<Ask> amount = Optional.of(ask);
             // A bid that has yet to be compared with the lot's other lines still has to be at its new amount.
             int twins = old.origin().unread().map(Origin.Unread::twins).orElse(0);
             planner.say(line, amount, deposit, old.mark, reference, Reach.ITS_BID, twins);
@@ -116,7 +130,13 @@ final class Changing {
     private Step changedSincePreview(Repricing row, LineView line) {
         OwnBid bid = line.bid().orElseThrow();
         Money deposit = row.deposit().orElse(bid.deposit());
-        return Planner.step(Action.REPLACE, line, bid.reference(), Optional.of(row.amount()), deposit, List.of())
+        return Planner.step(
+                        Action.REPLACE,
+                        line,
+                        bid.reference(),
+                        Optional.of(new Ask(row.amount(), row.quantity())),
+                        deposit,
+                        List.of())
                 .leftOut(Optional.of(
                         "the bid has been " + (line.isWanted() ? "changed" : "withdrawn") + " since the preview"));
     }

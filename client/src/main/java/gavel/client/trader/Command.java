@@ -5,9 +5,11 @@ import gavel.client.Moment;
 import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,8 +32,9 @@ final class Command {
      * A plan whose entries are on disk, unless it had mistakes.
      *
      * @param sealed those that it made
+     * @param commit present if they are a set
      */
-    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed) {
+    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, Optional<Entries> commit) {
         /** Its words as they were last sealed, but for those that cannot go yet. */
         List<Word> toSend() {
             return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
@@ -61,7 +64,7 @@ final class Command {
         Planner.Planned planned =
                 auction.trader.stores.look(() -> Planner.plan(auction.setting(read.soFar(), given), request, consent));
         var _ = auction.trader.stores.flush();
-        return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt());
+        return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt(), planned.exposure());
     }
 
     Outcome send(OwnAuction addressed, Request request) {
@@ -76,6 +79,9 @@ final class Command {
         if (!stored.planned().isClean()) {
             var _ = addressed.trader.stores.flush();
             throw refusal(stored.planned(), reading);
+        }
+        if (stored.planned().together()) {
+            return new Committing(stored, progress, patience).deliver();
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -130,7 +136,9 @@ final class Command {
                 || consent.kinds().contains(Slip.Kind.UNREAD)
                 || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
-                ? Survey.await(answer, preview ? LONGER : brief(auction))
+                ? Survey.await(
+                        answer,
+                        preview ? LONGER : request instanceof Request.Book ? untilNearClose(auction) : brief(auction))
                 : Survey.await(answer);
         if (!route(auction, request).equals(auction)) {
             return read(auction, request, preview);
@@ -140,8 +148,17 @@ final class Command {
     }
 
     private static Duration brief(OwnAuction auction) {
-        long nowNs = auction.trader.client.clock().runningNs().orElseGet(Times::nowNs);
-        return auction.info().closeNs() - nowNs < NEAR_CLOSE.toNanos() ? BRIEF_NEAR_CLOSE : BRIEF;
+        return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
+    }
+
+    /** Without a read a book sends every row, and may miss a bid that it should withdraw. So it waits as long as it can. */
+    private static Duration untilNearClose(OwnAuction auction) {
+        return Collections.max(List.of(left(auction).minus(NEAR_CLOSE), brief(auction)));
+    }
+
+    private static Duration left(OwnAuction auction) {
+        return Duration.ofNanos(auction.info().closeNs()
+                - auction.trader.client.clock().runningNs().orElseGet(Times::nowNs));
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
@@ -155,11 +172,18 @@ final class Command {
             Setting setting = auction.setting(reading, given);
             Planner.Planned planned = planner.apply(setting);
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
-            List<Fact.Sealed> sealed = auction.trader
-                    .sealing(auction.id)
-                    .seal(drafts, auction.key(), setting.terms(), setting.writeOnly());
+            Sealing sealing = auction.trader.sealing(auction.id);
+            if (planned.together() && !drafts.isEmpty()) {
+                Sealing.Book book = sealing.sealBook(drafts, auction.key(), setting.terms(), setting.writeOnly());
+                return new Stored(
+                        auction,
+                        planned,
+                        book.members().stream().map(auction.store::add).toList(),
+                        Optional.of(book.commit()));
+            }
+            List<Fact.Sealed> sealed = sealing.seal(drafts, auction.key(), setting.terms(), setting.writeOnly());
             return new Stored(
-                    auction, planned, sealed.stream().map(auction.store::add).toList());
+                    auction, planned, sealed.stream().map(auction.store::add).toList(), Optional.empty());
         });
     }
 
@@ -190,11 +214,8 @@ final class Command {
                     auction.trader.client.clock().strays());
 
             Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
-            Optional<String> doubt = caveats.doubt().or(verdicts::unconfirmedBeside);
-            return new Outcome(
-                    view.auction(),
-                    verdicts.rows(),
-                    new Caveats(doubt, caveats.excess(), caveats.alerts(), caveats.notes()));
+
+            return new Outcome(view.auction(), verdicts.rows(), caveats.orInDoubt(verdicts.unconfirmedBeside()));
         });
     }
 

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * sealed again with that date. It reads no disk, clock or network.
  */
 final class Dating {
-    private record Said(Optional<Money> amount, long mark) {
+    private record Said(Optional<Ask> amount, long mark) {
         Said(Word word) {
             this(word.amount, word.mark);
         }
@@ -131,8 +131,9 @@ final class Dating {
         LineView line = view.line(word.id);
         Money present = line.top().orElseThrow().deposit;
         boolean kept = line.below(word).limit(1).anyMatch(seen -> seen.deposit.equals(word.deposit));
-        boolean covers =
-                word.amount.filter(amount -> amount.compareTo(present) <= 0).isPresent();
+        boolean covers = word.amount
+                .filter(ask -> word.listing.terms().orElseThrow().coverCents(word.id.lot(), ask) <= present.cents())
+                .isPresent();
         return kept && covers && present.compareTo(word.deposit) < 0 ? present : word.deposit;
     }
 }

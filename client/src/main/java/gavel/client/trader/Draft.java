@@ -11,13 +11,7 @@ import java.util.Optional;
  * @param reference the text behind the mark, if the folder has it
  */
 record Draft(
-        LineId id,
-        Revision revision,
-        long mark,
-        Optional<Money> amount,
-        Money deposit,
-        String reference,
-        Origin origin) {
+        LineId id, Revision revision, long mark, Optional<Ask> amount, Money deposit, String reference, Origin origin) {
     @Override
     public String toString() {
         return "a value of " + id;

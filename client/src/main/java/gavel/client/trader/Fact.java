@@ -22,13 +22,13 @@ public sealed interface Fact {
     /** What one write holds. */
     record Batch(List<Fact> facts) {}
 
-    /** An entry that this folder sealed. The outbox has nothing else. */
+    /** An entry that this folder sealed, but never a commit. The outbox has nothing else. */
     @Tag(1)
-    record Sealed(Entries entry, String lot, Optional<Money> amount, String reference, Origin origin) implements Fact {}
+    record Sealed(Entries entry, String lot, Optional<Ask> amount, String reference, Origin origin) implements Fact {}
 
     /** An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then. */
     @Tag(2)
-    record Found(Entries entry, String lot, Optional<Money> amount, boolean lackedKey) implements Fact {}
+    record Found(Entries entry, String lot, Optional<Ask> amount, boolean lackedKey) implements Fact {}
 
     /** Receipts from one batch, which share its certificate. */
     @Tag(3)

@@ -11,7 +11,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * An account's deposits in all unsettled auctions, against what it has. A charge in one auction comes out of the funds of
+ * An account's deposits in all unsettled auctions, against what it has. An exposure under a credit limit counts as a deposit.
+ * A charge in one auction comes out of the funds of
  * the others, so the deposits together must fit the least funds that it has in any of them.
  */
 record Funds(Money funds, BigInteger heldCents) {
@@ -39,19 +40,23 @@ record Funds(Money funds, BigInteger heldCents) {
 
     Optional<Money> excess() {
         BigInteger over = freeCents().negate();
-        return Optional.of(over)
-                .filter(cents -> cents.signum() > 0)
-                .map(cents ->
-                        new Money(cents.min(BigInteger.valueOf(Money.MAX_CENTS)).longValue()));
+        return Optional.of(over).filter(cents -> cents.signum() > 0).map(Funds::capped);
+    }
+
+    static Money capped(BigInteger cents) {
+        return new Money(cents.min(BigInteger.valueOf(Money.MAX_CENTS)).longValue());
     }
 
     /** Says why the account cannot put down so much more, if it cannot. */
-    Optional<String> lack(BigInteger moreCents) {
+    Optional<String> lack(BigInteger moreCents, boolean underLimit) {
         BigInteger free = freeCents().max(BigInteger.ZERO);
         return moreCents.compareTo(free) <= 0
                 ? Optional.empty()
-                : Optional.of("the deposits come to %s, and the account has %s free"
-                        .formatted(new BigDecimal(moreCents, 2), new BigDecimal(free, 2)));
+                : Optional.of("%s %s, and the account has %s free"
+                        .formatted(
+                                underLimit ? "the exposure would rise by" : "the deposits come to",
+                                new BigDecimal(moreCents, 2),
+                                new BigDecimal(free, 2)));
     }
 
     private BigInteger freeCents() {

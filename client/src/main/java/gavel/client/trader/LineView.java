@@ -1,14 +1,15 @@
 package gavel.client.trader;
 
 import gavel.client.trader.OwnBid.State;
-import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -50,6 +51,15 @@ final class LineView {
     /** The last word, whether or not it counts. */
     Optional<Word> top() {
         return words.stream().findFirst();
+    }
+
+    /** What a new word must be above: the last one, or a staged member that would override it. */
+    Optional<Word> highest() {
+        return Optional.ofNullable(
+                        view.staged().getOrDefault(id.lot(), Map.of()).get(id.line()))
+                .filter(member -> top().filter(top -> view.order().compare(top, member) > 0)
+                        .isEmpty())
+                .or(this::top);
     }
 
     /** The highest word that is known to count. */
@@ -145,7 +155,7 @@ final class LineView {
 
     /**
      * Whether it is a last word of this folder's that is to be sent without a new request. A bid that does not count waits
-     * for the trader to place it again, unless it overrides one that may stand.
+     * for the trader to place it again, unless it overrides one that may stand. A book waits whole.
      */
     boolean awaits(Word word) {
         if (!word.isOwn() || word.isProven() || !top().equals(Optional.of(word))) {
@@ -153,7 +163,9 @@ final class LineView {
         }
         return view.counts(word)
                 ? !word.hasFailed() && !word.listing.isOld()
-                : view.isOpen() && (word.isWithdrawal() || possibleBid().isPresent());
+                : view.isOpen()
+                        && !word.isInSet()
+                        && (word.isWithdrawal() || possibleBid().isPresent());
     }
 
     /** Any bid on this line, as the trader is shown it. */
@@ -165,7 +177,12 @@ final class LineView {
                 word.slot,
                 id.lot(),
                 id.line().toString(),
-                word.amount,
+                word.amount.map(Ask::price),
+                word.amount.flatMap(Ask::quantity),
+                word.revealed
+                        .filter(_ -> state == State.REVEALED)
+                        .flatMap(it -> it.row().megawatts())
+                        .map(RevealedRow.Megawatts::filled),
                 word.deposit,
                 view.reference(word),
                 state,
@@ -175,7 +192,12 @@ final class LineView {
                 word.status().filter(_ -> state == State.REVEALED),
                 word.against.filter(_ -> inDoubt),
                 top().filter(top -> stands && view.counts(word) && !top.equals(word) && !firm.equals(top()))
-                        .map(top -> new OwnBid.Change(top.isWithdrawal(), top.amount, !isPending(top), top.against)),
+                        .map(top -> new OwnBid.Change(
+                                top.isWithdrawal(),
+                                top.amount.map(Ask::price),
+                                top.amount.flatMap(Ask::quantity),
+                                !isPending(top),
+                                top.against)),
                 remark(word, state));
     }
 
@@ -257,7 +279,11 @@ final class LineView {
         int earliest = LineRules.tieEntry(
                 new Downwards(proven),
                 proven.indexOf(standing),
-                entry -> proven.get(entry).amount.map(Money::cents).orElse(Amounts.UNOPENABLE));
+                entry -> proven.get(entry)
+                        .amount
+                        .filter(ask -> standing.amount.equals(Optional.of(ask)))
+                        .map(ask -> ask.price().cents())
+                        .orElse(Amounts.UNOPENABLE));
         return proven.get(earliest).rank();
     }
 

@@ -101,7 +101,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         return trader.stores.look(() -> {
             facts.forEach(store()::learn);
             if (auction.hasEnded() && found.shortfall().isEmpty()) {
-                store().learn(new Fact.Complete(store().words().all().size()));
+                store().learn(new Fact.Complete(store().words().count()));
             }
             return found;
         });

@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.protocol.api.AuctionInfo;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,8 +10,13 @@ import java.util.Optional;
  *
  * @param auction where it went, which for a change is the present listing of a postponed auction
  * @param rows one for each step of its plan
+ * @param commit the slot whose one receipt proves a whole book. It is empty for other requests, and if the book changed nothing
  */
-public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats) {
+public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Optional<Digest> commit) {
+    public Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats) {
+        this(auction, rows, caveats, Optional.empty());
+    }
+
     public enum Verdict {
         /** It has a receipt, and a quorum has since shown nothing that overrides it. */
         DONE,

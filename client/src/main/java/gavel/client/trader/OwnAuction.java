@@ -144,7 +144,8 @@ final class OwnAuction {
     Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
         Optional<Money> excess = funds(reading, Optional.empty()).excess().filter(_ -> !info().hasEnded());
         List<String> alerts = new ArrayList<>(moreAlerts);
-        excess.map(Caveats::overdraft).ifPresent(alerts::add);
+        excess.map(exposure(view).isPresent() ? Caveats::overexposure : Caveats::overdraft)
+                .ifPresent(alerts::add);
         reading.refusal()
                 .ifPresent(refusal ->
                         alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
@@ -158,12 +159,21 @@ final class OwnAuction {
                             .formatted(view.present().unshown()));
         }
         damage(view).forEach(notes::add);
+        view.uncommitted(_ -> moreAlerts.isEmpty()).ifPresent(notes::add);
         if (view.isOpen() && reading.shortfall().isEmpty()) {
             unreadListing(view).ifPresent(notes::add);
         }
         Optional<String> doubt =
                 reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
         return new Caveats(doubt, excess, alerts, notes);
+    }
+
+    /** Present under a credit limit, until the auction ends. */
+    Optional<Money> exposure(View view) {
+        return view.present()
+                .terms()
+                .filter(terms -> terms.hasLimit() && !info().hasEnded())
+                .map(_ -> Funds.capped(view.present().heldCents()));
     }
 
     private void date(Words listing, List<Word> words, Survey.Reading reading, Moment given) {

@@ -13,6 +13,8 @@ import java.util.Optional;
  *
  * @param line with the lot, it names the bid through all its changes
  * @param amount empty if it was sealed elsewhere, by a write-only program or under a key that the folder lacks
+ * @param quantity the MW that it asks for. It is present on a divisible lot wherever the amount is
+ * @param filled the MW that it won, once it is {@code REVEALED}
  * @param reference empty also if only another folder has the text. It still finds the bid
  * @param rank present if the trader holds a receipt
  * @param status its row's, once it is {@code REVEALED}
@@ -25,6 +27,8 @@ public record OwnBid(
         String lot,
         String line,
         Optional<Money> amount,
+        Optional<Integer> quantity,
+        Optional<Integer> filled,
         Money deposit,
         String reference,
         State state,
@@ -55,7 +59,12 @@ public record OwnBid(
      * @param failed it never counts. Otherwise it is pending
      * @param reason why it was refused, or has not been taken so far
      */
-    public record Change(boolean withdrawal, Optional<Money> amount, boolean failed, Optional<Reason> reason) {}
+    public record Change(
+            boolean withdrawal,
+            Optional<Money> amount,
+            Optional<Integer> quantity,
+            boolean failed,
+            Optional<Reason> reason) {}
 
     /** Names this bid, also after it has been replaced. */
     public BidName name() {
@@ -69,6 +78,10 @@ public record OwnBid(
                         .orElse("");
     }
 
+    Optional<Ask> ask() {
+        return amount.map(price -> new Ask(price, quantity));
+    }
+
     /** For a request, which may have the text of a reference that the folder lacks. */
     OwnBid answering(String text, boolean unconfirmed) {
         return new OwnBid(
@@ -76,6 +89,8 @@ public record OwnBid(
                 lot,
                 line,
                 amount,
+                quantity,
+                filled,
                 deposit,
                 reference.isEmpty() ? text : reference,
                 unconfirmed ? State.UNCONFIRMED : state,

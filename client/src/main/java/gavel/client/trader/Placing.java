@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +26,14 @@ final class Placing {
     private static final int SHOWN_BESIDE = 10;
     private static final String TAKEN_BACK =
             "it was given before the postponement, and then replaced or withdrawn. To place it afresh, give it a new reference";
+    private static final String MAY_BE_TAKEN_BACK =
+            "a bid on this lot was withdrawn or replaced before the postponement, and the folder lacks the key to read it, so it cannot tell whether this is that bid";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** @param deposit empty for any */
-    private record Said(Money amount, long mark, Optional<Money> deposit) {}
+    private record Said(Ask amount, long mark, Optional<Money> deposit) {}
 
-    private record Twins(Money amount, String reference) {}
+    private record Twins(Ask amount, String reference) {}
 
     private final Planner planner;
     private final View view;
@@ -48,18 +49,7 @@ final class Placing {
 
     void place(List<Wish> all) {
         wishes = all;
-        Map<String, List<Integer>> byLot = new LinkedHashMap<>();
-        for (int row = 0; row < all.size(); row++) {
-            Wish wish = all.get(row);
-            planner.noteDeposit(wish.amount(), wish.deposit());
-            Optional<String> unlisted = planner.unlisted(wish.lot());
-            if (unlisted.isPresent()) {
-                planner.mistake(wish.row(), wish.mistake("lot", unlisted.get()));
-            } else {
-                byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
-            }
-        }
-        byLot.forEach((lot, rows) -> new OnLot(lot).place(rows));
+        planner.byLot(all).forEach((lot, rows) -> new OnLot(lot).place(rows));
         steps.values().forEach(planner::add);
     }
 
@@ -75,9 +65,10 @@ final class Placing {
         private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
         private final Map<Twins, Integer> rowsWith = new HashMap<>();
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
-        private final Map<String, Money> amountByReference = new HashMap<>();
+        private final Map<String, Ask> amountByReference = new HashMap<>();
         private final Map<Long, Word> wantedByMark = new HashMap<>();
         private final Set<Said> takenBack = new HashSet<>();
+        private boolean unreadableTakenBack;
 
         OnLot(String lot) {
             this.lot = lot;
@@ -108,7 +99,10 @@ final class Placing {
                         .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())
                         .toList();
                 for (Word word : words) {
-                    if (left || !word.amount.equals(words.getFirst().amount)) {
+                    if (left
+                            || !(word.equals(words.getFirst())
+                                    || (word.amount.isPresent() && word.amount.equals(words.getFirst().amount)))) {
+                        unreadableTakenBack |= word.amount.isEmpty() && !word.isWithdrawal();
                         word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.mark, Optional.empty())));
                     }
                 }
@@ -118,7 +112,7 @@ final class Placing {
         private boolean wasTakenBack(Wish wish) {
             return !takenBack.isEmpty()
                     && view.marks(lot, wish.reference()).stream()
-                            .anyMatch(mark -> takenBack.contains(new Said(wish.amount(), mark, Optional.empty())));
+                            .anyMatch(mark -> takenBack.contains(new Said(wish.ask(), mark, Optional.empty())));
         }
 
         void place(List<Integer> rows) {
@@ -145,8 +139,7 @@ final class Placing {
         private void onItsLine(int row, LineView line) {
             Wish wish = wishes.get(row);
             if (!taken.add(line.id().line())) {
-                planner.mistake(
-                        wish.row(), wish.mistake("line", "another row has line " + wish.line() + " of this lot"));
+                planner.mistake(wish.row(), wish.sharesLine());
             } else if (hasHad(line, wish)) {
                 repeat(row, line);
             } else {
@@ -178,7 +171,7 @@ final class Placing {
 
         private Stream<Set<LineView>> thatHaveHad(Wish wish, Optional<Money> deposit) {
             return marks(wish).stream()
-                    .map(mark -> everSaid.getOrDefault(new Said(wish.amount(), mark, deposit), Set.of()));
+                    .map(mark -> everSaid.getOrDefault(new Said(wish.ask(), mark, deposit), Set.of()));
         }
 
         private void repeat(int row, LineView line) {
@@ -201,7 +194,7 @@ final class Placing {
                 String why = "it was replaced by a bid%s, which waits to be placed again or replaced"
                         .formatted(top.amount.map(amount -> " of " + amount).orElse(""));
                 Step step = Planner.step(
-                        Action.PASS_OVER, line, wish.reference(), Optional.of(wish.amount()), top.deposit, List.of());
+                        Action.PASS_OVER, line, wish.reference(), Optional.of(wish.ask()), top.deposit, List.of());
                 steps.put(row, step.leftOut(Optional.of(why)));
                 return;
             } else if (stands && newDeposit) {
@@ -231,12 +224,13 @@ final class Placing {
             Action action = stands ? Action.REPEAT : Action.PASS_OVER;
             Money deposit = top.isWithdrawal() ? line.shown().orElseThrow().deposit : carrying.deposit(top);
             steps.put(
-                    row,
-                    Planner.step(action, line, wish.reference(), Optional.of(wish.amount()), deposit, check.slips()));
+                    row, Planner.step(action, line, wish.reference(), Optional.of(wish.ask()), deposit, check.slips()));
         }
 
         private void placeFresh(List<Integer> rows) {
-            boolean further = planner.consent.kinds().contains(Slip.Kind.FURTHER);
+            // Every step of a curve is a further bid.
+            boolean curve = planner.setting.terms().delivery(lot).isPresent();
+            boolean further = curve || planner.consent.kinds().contains(Slip.Kind.FURTHER);
             // A bid on line 1 that only waits gives way to a new one.
             LineView first = line(Line.FIRST);
             boolean firstIsFree = !taken.contains(Line.FIRST)
@@ -253,7 +247,7 @@ final class Placing {
             }
             int lowest = Collections.min(
                     rows,
-                    Comparator.comparing((Integer row) -> wishes.get(row).amount())
+                    Comparator.comparing((Integer row) -> wishes.get(row).ask(), Ask.RISING)
                             .thenComparing(row -> wishes.get(row).reference()));
             List<OwnBid> shown = beside.stream()
                     .limit(SHOWN_BESIDE)
@@ -266,7 +260,7 @@ final class Placing {
             for (int row : rows) {
                 Wish wish = wishes.get(row);
                 boolean sole = row == lowest && firstIsFree && !further && beside.isEmpty();
-                List<Slip> slips = beside.isEmpty()
+                List<Slip> slips = beside.isEmpty() || curve
                         ? List.of()
                         : List.of(Planner.slip(Slip.Kind.FURTHER, subject, wish.mistake("amount", besideText(shown))));
                 if (!sharesReference(wish, firstIsFree)) {
@@ -284,13 +278,13 @@ final class Placing {
         }
 
         private boolean sharesReference(Wish wish, boolean firstIsFree) {
-            Optional<Money> other = marks(wish).stream()
+            Optional<Ask> other = marks(wish).stream()
                     .map(wantedByMark::get)
                     .filter(top -> top != null && !(firstIsFree && top.id.line().equals(Line.FIRST)))
                     .flatMap(top -> top.amount.stream())
                     .findFirst()
-                    .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.amount())))
-                    .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.amount()));
+                    .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.ask())))
+                    .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.ask()));
             other.ifPresent(amount -> planner.mistake(
                     wish.row(),
                     wish.mistake(
@@ -317,7 +311,7 @@ final class Placing {
 
         private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
             Wish wish = wishes.get(row);
-            Money amount = wish.amount();
+            Ask amount = wish.ask();
             // The row has had its turn at a line, so the others take those that a machine which knows less gives them.
             if (wasTakenBack(wish) && !hasHad(line, wish)) {
                 Step step =
@@ -325,18 +319,15 @@ final class Placing {
                 steps.put(row, step.leftOut(Optional.of(TAKEN_BACK)));
                 return;
             }
-            Optional<Money> deposit = wish.deposit().or(() -> planner.standardDeposit(planner.setting.terms(), lot));
-            Optional<String> uncovered = Planner.uncovered(amount, deposit);
-            if (uncovered.isPresent()) {
-                planner.mistake(wish.row(), wish.mistake(deposit.isEmpty() ? "deposit" : "amount", uncovered.get()));
+            Optional<Money> deposit = planner.depositFor(wish);
+            if (deposit.isEmpty()) {
                 return;
             }
             List<Slip> slips = new ArrayList<>(known);
-            planner.outOfRange(lot, amount, problem -> wish.mistake("amount", problem))
-                    .ifPresent(slips::add);
-            planner.telling(lot, amount, deposit.orElseThrow(), problem -> wish.mistake("deposit", problem))
-                    .ifPresent(slips::add);
-            planner.setting.unread().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "present", why)));
+            slips.addAll(planner.slips(wish, deposit.get()));
+            if (unreadableTakenBack && !hasHad(line, wish)) {
+                slips.add(Planner.slip(Slip.Kind.UNREAD, "before " + lot, wish.mistake("amount", MAY_BE_TAKEN_BACK)));
+            }
             if (planner.hasSaid(line)) {
                 planner.mistake(
                         wish.row(),
@@ -367,7 +358,7 @@ final class Placing {
         }
 
         private boolean says(Word word, Wish wish) {
-            return word.amount.equals(Optional.of(wish.amount())) && marks(wish).contains(word.mark);
+            return word.amount.equals(Optional.of(wish.ask())) && marks(wish).contains(word.mark);
         }
 
         private Set<Long> marks(Wish wish) {
@@ -379,7 +370,7 @@ final class Placing {
         }
 
         private static Twins twins(Wish wish) {
-            return new Twins(wish.amount(), wish.reference());
+            return new Twins(wish.ask(), wish.reference());
         }
     }
 }

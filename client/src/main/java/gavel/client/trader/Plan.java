@@ -11,8 +11,9 @@ import java.util.Optional;
  * @param steps one for each row of the request, in its order, but for rows that have a mistake
  * @param mistakes with any, nothing is sent, whatever the consent
  * @param doubt why it may be out of date, if no quorum could be read
+ * @param exposure under a credit limit, the most that the bids in this auction could be charged afterwards
  */
-public record Plan(List<Step> steps, List<String> mistakes, Optional<String> doubt) {
+public record Plan(List<Step> steps, List<String> mistakes, Optional<String> doubt, Optional<Money> exposure) {
     public enum Action {
         PLACE,
         REPLACE,
@@ -47,6 +48,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
             Optional<OwnBid> from,
             Optional<Digest> latest,
             Optional<Money> amount,
+            Optional<Integer> quantity,
             Money deposit,
             List<OwnBid> beside,
             List<Slip> slips,
@@ -56,14 +58,31 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
             return from.map(OwnBid::name).orElseGet(() -> BidName.onLine(lot, line));
         }
 
+        Optional<Ask> ask() {
+            return amount.map(price -> new Ask(price, quantity));
+        }
+
         Step leftOut(Optional<String> why) {
-            return new Step(Action.LEAVE_OUT, lot, line, reference, from, latest, amount, deposit, beside, slips, why);
+            return new Step(
+                    Action.LEAVE_OUT,
+                    lot,
+                    line,
+                    reference,
+                    from,
+                    latest,
+                    amount,
+                    quantity,
+                    deposit,
+                    beside,
+                    slips,
+                    why);
         }
 
         /** @param overrides whether the line has a bid that the new one puts out */
         Step placedBeside(List<OwnBid> others, boolean overrides) {
             Optional<OwnBid> old = from.filter(_ -> overrides);
-            return new Step(action, lot, line, reference, old, latest, amount, deposit, others, slips, whyLeftOut);
+            return new Step(
+                    action, lot, line, reference, old, latest, amount, quantity, deposit, others, slips, whyLeftOut);
         }
 
         @Override

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Works out what a request does, from what is known. It reads no disk, clock or network. {@link Placing}, {@link Changing}
+ * Works out what a request does, from what is known. It reads no disk, clock or network. {@link Placing}, {@link Changing}, {@link Booking}
  * and {@link Carrying} make the steps, and this has what they share.
  */
 final class Planner {
@@ -35,6 +35,7 @@ final class Planner {
      * @param resends entries that exist already, and that steps wait for
      * @param said the lines whose drafts are new instructions. The other drafts are copies
      * @param expected for some lots, the only lines that the trader expects to have a bid
+     * @param together whether the drafts are one set
      */
     record Planned(
             List<Step> steps,
@@ -43,7 +44,9 @@ final class Planner {
             List<Draft> drafts,
             List<Word> resends,
             Set<LineId> said,
-            Map<String, Set<Line>> expected) {
+            Map<String, Set<Line>> expected,
+            boolean together,
+            Optional<Money> exposure) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
         }
@@ -66,28 +69,36 @@ final class Planner {
     /** Deposits that the request also puts on a far lower amount. They are the trader's own flat ones, and tell nothing. */
     private final Set<Money> flatDeposits = new HashSet<>();
 
-    private Planner(Setting setting, Consent consent) {
+    private final List<Slip> general = new ArrayList<>();
+    private final boolean together;
+    private Optional<Money> exposure = Optional.empty();
+
+    private Planner(Setting setting, Consent consent, boolean together) {
+        this.together = together;
         this.setting = setting;
         this.view = setting.view();
         this.consent = consent;
     }
 
     static Planned plan(Setting setting, Request request, Consent consent) {
-        Planner planner = new Planner(setting, consent);
+        Planner planner = new Planner(setting, consent, request instanceof Request.Book);
         switch (request) {
             case Request.Place(List<Wish> wishes) -> new Placing(planner).place(wishes);
+            case Request.Book(List<Wish> wishes) -> new Booking(planner, wishes).plan();
             case Request.Replace(List<Repricing> repricings) -> new Changing(planner).replace(repricings);
             case Request.Withdraw(List<BidName> names) -> new Changing(planner).withdraw(names);
             case Request.Again(List<BidName> without) -> new Carrying(planner).again(without);
         }
-        new Carrying(planner).takeAlong(planner.steps);
+        if (!planner.together) {
+            new Carrying(planner).takeAlong(planner.steps);
+        }
         planner.checkFunds();
         return planner.planned();
     }
 
     /** What finishes the folder's own last words. It has no steps, and makes no new revision. */
     static Planned finishing(Setting setting) {
-        Planner planner = new Planner(setting, Consent.NONE);
+        Planner planner = new Planner(setting, Consent.NONE, false);
         new Carrying(planner).unfinished(planner.view.listings(), _ -> true);
         return planner.planned();
     }
@@ -100,6 +111,11 @@ final class Planner {
         mistakesByRow
                 .computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>())
                 .add(mistake);
+    }
+
+    /** For a slip that belongs to no step. */
+    void stopUnlessAllowed(Slip slip) {
+        general.add(slip);
     }
 
     /** A copy never takes the place of a new instruction. */
@@ -128,8 +144,7 @@ final class Planner {
      *
      * @param twins as in {@link Unread}
      */
-    void say(
-            LineView line, Optional<Money> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
+    void say(LineView line, Optional<Ask> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
         Timing timing = setting.timing();
         if (line.top().filter(timing::isBefore).isPresent()) {
             return;
@@ -180,7 +195,9 @@ final class Planner {
 
     /** Validators see a deposit, so it never follows from the amount. */
     Optional<Money> standardDeposit(Terms terms, String lot) {
-        return terms.lot(lot).flatMap(Listing.Lot::deposit).or(setting::deposit);
+        return terms.hasLimit()
+                ? Optional.of(Money.ZERO)
+                : terms.lot(lot).flatMap(Listing.Lot::deposit).or(setting::deposit);
     }
 
     /** The deposit that a bid goes on with. One that had its cancelled listing's standard deposit takes this listing's. */
@@ -190,15 +207,69 @@ final class Planner {
                 .terms()
                 .flatMap(terms -> standardDeposit(terms, lot))
                 .equals(Optional.of(bid.deposit));
-        return standardDeposit(setting.terms(), lot).filter(_ -> wasStandard).orElse(bid.deposit);
+        return standardDeposit(setting.terms(), lot)
+                .filter(_ -> wasStandard || setting.terms().hasLimit())
+                .orElse(bid.deposit);
     }
 
-    static Optional<String> uncovered(Money amount, Optional<Money> deposit) {
-        if (deposit.isEmpty()) {
-            return Optional.of("give a deposit, since neither the lot nor the account has a standard one");
+    /** The rows' numbers by their lots, but for those that do not fit the listing. */
+    Map<String, List<Integer>> byLot(List<Wish> wishes) {
+        Map<String, List<Integer>> byLot = new LinkedHashMap<>();
+        for (int row = 0; row < wishes.size(); row++) {
+            Wish wish = wishes.get(row);
+            Optional<String> problem = unlisted(wish.lot())
+                    .map(why -> wish.mistake("lot", why))
+                    .or(() -> setting.terms()
+                            .misfit(wish.lot(), wish.quantity())
+                            .map(why -> wish.mistake("quantity", why)))
+                    .or(() -> needless(wish.deposit()).map(why -> wish.mistake("deposit", why)));
+            if (problem.isPresent()) {
+                mistake(wish.row(), problem.get());
+            } else {
+                noteDeposit(wish.lot(), wish.ask(), wish.deposit());
+                byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
+            }
         }
-        return deposit.filter(it -> amount.compareTo(it) > 0)
-                .map(it -> "%s is above the deposit of %s, so it could not win".formatted(amount, it));
+        return byLot;
+    }
+
+    /** The deposit that a row is sealed with. It is empty, and the plan has a mistake, if there is none that covers it. */
+    Optional<Money> depositFor(Wish wish) {
+        Optional<Money> deposit = wish.deposit().or(() -> standardDeposit(setting.terms(), wish.lot()));
+        Optional<String> problem = deposit.isEmpty()
+                ? Optional.of(wish.mistake(
+                        "deposit", "give a deposit, since neither the lot nor the account has a standard one"))
+                : uncovered(wish.lot(), wish.ask(), deposit.get()).map(why -> wish.mistake("amount", why));
+        problem.ifPresent(why -> mistake(wish.row(), why));
+        return deposit.filter(_ -> problem.isEmpty());
+    }
+
+    /** Of a row that is to be sealed. */
+    List<Slip> slips(Wish wish, Money deposit) {
+        List<Slip> slips = new ArrayList<>();
+        outOfRange(wish.lot(), wish.amount(), problem -> wish.mistake("amount", problem))
+                .ifPresent(slips::add);
+        telling(wish.lot(), wish.ask(), deposit, problem -> wish.mistake("deposit", problem))
+                .ifPresent(slips::add);
+        setting.unread().ifPresent(why -> slips.add(slip(Slip.Kind.UNREAD, "present", why)));
+        return slips;
+    }
+
+    /** A list of bids shows 0 for no deposit, so that passes. */
+    Optional<String> needless(Optional<Money> deposit) {
+        return deposit.filter(it -> setting.terms().hasLimit() && it.cents() > 0)
+                .map(_ -> view.auction().name() + " has a credit limit, so its bids carry no deposit");
+    }
+
+    Optional<String> uncovered(String lot, Ask ask, Money deposit) {
+        long cents = setting.terms().coverCents(lot, ask);
+        if (setting.terms().hasLimit() || cents <= deposit.cents()) {
+            return Optional.empty();
+        }
+        String cost = ask.quantity().isEmpty()
+                ? ""
+                : " could cost %s, which".formatted(Money.inRange(cents) ? new Money(cents) : "more than " + Money.MAX);
+        return Optional.of("%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit));
     }
 
     /** @param where puts the row in front of a problem */
@@ -214,16 +285,16 @@ final class Planner {
     }
 
     /** Call it for every row before {@link #telling} for any. */
-    void noteDeposit(Money amount, Optional<Money> deposit) {
-        deposit.filter(it -> !isNear(amount, it)).ifPresent(flatDeposits::add);
+    void noteDeposit(String lot, Ask amount, Optional<Money> deposit) {
+        deposit.filter(it -> !isNear(lot, amount, it)).ifPresent(flatDeposits::add);
     }
 
     /** For a deposit that the trader chose together with the amount. */
-    Optional<Slip> telling(String lot, Money amount, Money deposit, UnaryOperator<String> where) {
+    Optional<Slip> telling(String lot, Ask amount, Money deposit, UnaryOperator<String> where) {
         boolean standard = standardDeposit(setting.terms(), lot).equals(Optional.of(deposit))
                 || setting.deposit().equals(Optional.of(deposit))
                 || flatDeposits.contains(deposit);
-        if (standard || !isNear(amount, deposit)) {
+        if (standard || !isNear(lot, amount, deposit)) {
             return Optional.empty();
         }
         String problem = ("validators and the exchange see deposits, and %s is so near the amount that it gives the"
@@ -237,7 +308,7 @@ final class Planner {
     }
 
     static Step step(
-            Action action, LineView line, String reference, Optional<Money> amount, Money deposit, List<Slip> slips) {
+            Action action, LineView line, String reference, Optional<Ask> amount, Money deposit, List<Slip> slips) {
         LineId id = line.id();
         return new Step(
                 action,
@@ -246,25 +317,33 @@ final class Planner {
                 reference,
                 line.bid(),
                 line.top().map(top -> top.slot),
-                amount,
+                amount.map(Ask::price),
+                amount.flatMap(Ask::quantity),
                 deposit,
                 List.of(),
                 slips,
                 Optional.empty());
     }
 
-    private static boolean isNear(Money amount, Money deposit) {
-        return deposit.cents() - amount.cents() <= amount.cents() / TELLING_MARGIN;
+    private boolean isNear(String lot, Ask amount, Money deposit) {
+        long cents = setting.terms().coverCents(lot, amount);
+        return deposit.cents() - cents <= cents / TELLING_MARGIN;
     }
 
     private void checkFunds() {
-        if (view.isOpen()) {
+        if (view.isOpen() && setting.terms().hasLimit()) {
+            BigInteger rise = Exposure.rise(view.present(), drafts.values(), together);
+            setting.funds().lack(rise, true).ifPresent(lack -> mistake(Optional.empty(), lack));
+            exposure = Optional.of(Funds.capped(view.present()
+                    .heldCents()
+                    .add(together ? rise : Exposure.rise(view.present(), drafts.values(), true))));
+        } else if (view.isOpen()) {
             // A deposit that goes down frees nothing yet, since the close may fall between two changes.
             BigInteger rises = drafts.values().stream()
                     .mapToLong(draft -> draft.deposit().cents() - view.present().heldCents(draft.id()))
                     .mapToObj(cents -> BigInteger.valueOf(Math.max(0, cents)))
                     .reduce(BigInteger.ZERO, BigInteger::add);
-            setting.funds().lack(rises).ifPresent(lack -> mistake(Optional.empty(), lack));
+            setting.funds().lack(rises, false).ifPresent(lack -> mistake(Optional.empty(), lack));
         }
     }
 
@@ -274,9 +353,11 @@ final class Planner {
                         && expected.containsKey(draft.id().lot()))
                 .forEach(draft -> expected.getOrDefault(draft.id().lot(), Set.of())
                         .add(draft.id().line()));
-        List<Slip> unallowed = steps.stream()
-                .filter(step -> step.action() != Action.LEAVE_OUT)
-                .flatMap(step -> step.slips().stream())
+        List<Slip> unallowed = Stream.concat(
+                        general.stream(),
+                        steps.stream()
+                                .filter(step -> step.action() != Action.LEAVE_OUT)
+                                .flatMap(step -> step.slips().stream()))
                 .filter(slip -> !consent.covers(slip))
                 .distinct()
                 .toList();
@@ -292,6 +373,7 @@ final class Planner {
         resends.keySet().removeAll(drafts.keySet());
         List<String> mistakes =
                 mistakesByRow.values().stream().flatMap(List::stream).toList();
-        return new Planned(steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), said, expected);
+        return new Planned(
+                steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), said, expected, together, exposure);
     }
 }

@@ -12,7 +12,12 @@ import java.util.Set;
 record Proofs(View view) {
     Optional<Word> bySlot(String which) {
         Collection<Word> fitting = new Finder(view).withSlot("", which);
-        return fitting.stream().filter(_ -> fitting.size() == 1).findFirst();
+        return fitting.stream()
+                .filter(_ -> fitting.size() == 1)
+                .findFirst()
+                .or(() -> view.present().sets().commits().stream()
+                        .filter(commit -> commit.slot.toString().equalsIgnoreCase(which))
+                        .findFirst());
     }
 
     Bids.Proof of(String which, Survey.Reading reading) {

@@ -21,9 +21,14 @@ final class Renewal {
                 new Request.Replace(pinned(
                         rows,
                         first,
-                        (row, step) -> new Repricing(pinned(row.bid(), step), row.amount(), row.deposit())));
+                        (row, step) -> new Repricing(
+                                pinned(row.bid(), step),
+                                row.amount(),
+                                row.quantity(),
+                                row.deposit(),
+                                Optional.empty())));
             case Request.Withdraw(List<BidName> names) -> new Request.Withdraw(pinned(names, first, Renewal::pinned));
-            case Request.Place _, Request.Again _ -> request;
+            case Request.Place _, Request.Again _, Request.Book _ -> request;
         };
     }
 

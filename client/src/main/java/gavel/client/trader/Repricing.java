@@ -9,19 +9,38 @@ import java.util.Optional;
 /**
  * A new amount for a bid.
  *
+ * @param quantity whole MW. On a divisible lot it is stated with every price, since another machine may have changed it
  * @param deposit empty to keep the bid's
  * @param ifLatest a preview's {@link Plan.Step#latest}. If the bid has changed since, this row alone is left out
  */
-public record Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> ifLatest) {
+public record Repricing(
+        BidName bid, Money amount, Optional<Integer> quantity, Optional<Money> deposit, Optional<Digest> ifLatest) {
     /** A file of new bids with its amounts edited is such a file. */
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
-            List.of("deposit", "reference", "slot", "line"),
+            List.of("quantity", "deposit", "reference", "slot", "line"),
             Wish.LISTED,
-            row -> new Repricing(BidName.in(row), row.money("amount"), row.optionalMoney("deposit")));
+            row -> new Repricing(
+                    BidName.in(row),
+                    row.money("amount"),
+                    row.optionalMegawatts("quantity"),
+                    row.optionalMoney("deposit"),
+                    Optional.empty()));
+
+    public Repricing {
+        Ask.check(quantity);
+    }
+
+    public Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> ifLatest) {
+        this(bid, amount, Optional.empty(), deposit, ifLatest);
+    }
 
     public Repricing(BidName bid, Money amount, Optional<Money> deposit) {
         this(bid, amount, deposit, Optional.empty());
+    }
+
+    public Repricing withQuantity(int megawatts) {
+        return new Repricing(bid, amount, Optional.of(megawatts), deposit, ifLatest);
     }
 
     @Override

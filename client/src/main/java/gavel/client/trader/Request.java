@@ -7,6 +7,9 @@ public sealed interface Request {
     /** New bids. One that was given before is not placed twice. */
     record Place(List<Wish> wishes) implements Request {}
 
+    /** Makes the account's bids equal to these, all or nothing. An empty book withdraws every bid. */
+    record Book(List<Wish> wishes) implements Request {}
+
     record Replace(List<Repricing> repricings) implements Request {}
 
     record Withdraw(List<BidName> names) implements Request {}

@@ -4,7 +4,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -35,26 +35,42 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
         }
     }
 
+    /** A set's members, and its commit. */
+    record Book(List<Fact.Sealed> members, Entries commit) {}
+
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
         Sealer sealer = new Sealer(cluster, auction);
-        Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
         return inRuns(drafts, run -> {
-            List<Sealer.Value> values = run.stream()
-                    .map(draft -> new Sealer.Value(
-                            bidder,
-                            terms.position(draft.id().lot()),
-                            draft.id().line(),
-                            draft.revision(),
-                            draft.mark(),
-                            draft.amount(),
-                            draft.deposit()))
-                    .toList();
-            Entries entries = writeOnly ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM);
-            return IntStream.range(0, run.size()).mapToObj(i -> {
-                Draft draft = run.get(i);
-                return new Fact.Sealed(
-                        entries.only(i), draft.id().lot(), draft.amount(), draft.reference(), draft.origin());
-            });
+            List<Sealer.Value> values = values(run, key, terms);
+            return facts(run, writeOnly ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM));
+        });
+    }
+
+    Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
+        Sealer.SealedSet set = new Sealer(cluster, auction).sealSet(values(drafts, key, terms), writeOnly, RANDOM);
+        return new Book(facts(drafts, set.members()).toList(), set.commit());
+    }
+
+    private List<Sealer.Value> values(List<Draft> drafts, SigningKey key, Terms terms) {
+        Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
+        return drafts.stream()
+                .map(draft -> new Sealer.Value(
+                        bidder,
+                        terms.position(draft.id().lot()),
+                        draft.id().line(),
+                        draft.revision(),
+                        draft.mark(),
+                        draft.amount().map(Ask::price),
+                        draft.deposit(),
+                        draft.amount().map(Ask::mw).orElse(0)))
+                .toList();
+    }
+
+    private static Stream<Fact.Sealed> facts(List<Draft> drafts, Entries entries) {
+        return IntStream.range(0, drafts.size()).mapToObj(i -> {
+            Draft draft = drafts.get(i);
+            return new Fact.Sealed(
+                    entries.only(i), draft.id().lot(), draft.amount(), draft.reference(), draft.origin());
         });
     }
 
@@ -67,14 +83,18 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
                 .toList();
         return inRuns(sound, run -> {
             Entries all = Entries.concat(run);
-            List<long[]> byKey =
-                    keys.stream().map(key -> sealer.readBack(key, all)).toList();
+            List<List<Content>> byKey =
+                    keys.stream().map(key -> sealer.read(key, all)).toList();
             return IntStream.range(0, run.size())
                     .mapToObj(i -> new Fact.Found(
                             run.get(i),
                             listing.lots().get(all.lot(i)).name(),
                             byKey.stream()
-                                    .flatMap(cents -> Amounts.money(cents[i]).stream())
+                                    .flatMap(contents ->
+                                            Ask.in(
+                                                    contents.get(i),
+                                                    listing.lots().get(all.lot(i)))
+                                                    .stream())
                                     .findFirst(),
                             keys.stream().noneMatch(key -> key.verifyingKey().equals(all.key(i)))));
         });

@@ -70,6 +70,14 @@ final class Sender {
         collect();
     }
 
+    /** Sends a part of a set, waits as {@link #send} does, and then gives up. The folder learns nothing from it. */
+    List<Fate> sendOnce(Entries entries, Progress progress, Duration patience) {
+        List<CompletableFuture<Fate>> fates = bidding().sendChanges(entries);
+        await(fates, progress, patience);
+        fates.forEach(fate -> fate.complete(new Fate.Unknown()));
+        return fates.stream().map(CompletableFuture::join).toList();
+    }
+
     /** Takes in the answers that have come. */
     void collect() {
         var _ = stores.look(() -> {
@@ -84,7 +92,10 @@ final class Sender {
     void lookUp(Progress progress) {
         collect();
         List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
-                .filter(word -> !word.hasFailed() && !onTheirWay.containsKey(word))
+                .filter(word -> !word.hasFailed())
+                .map(Word::witness)
+                .distinct()
+                .filter(word -> !onTheirWay.containsKey(word))
                 .toList());
         ask(inDoubt, progress, run -> bidding().lookUp(run));
     }
@@ -102,7 +113,11 @@ final class Sender {
 
     private List<CompletableFuture<Void>> start(List<Word> words) {
         collect();
-        List<Word> due = words.stream().filter(word -> !word.isProven()).toList();
+        List<Word> due = words.stream()
+                .filter(word -> !word.isProven())
+                .map(Word::witness)
+                .distinct()
+                .toList();
         Map<Boolean, List<Word>> byIsChange = due.stream()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .collect(Collectors.groupingBy(word -> word.isWithdrawal()
@@ -122,7 +137,7 @@ final class Sender {
     }
 
     /** It looks at intervals, because waking for each answer would take the thread that checks receipts as long again. */
-    private static void await(List<CompletableFuture<Void>> answers, Progress progress, Duration patience) {
+    private static void await(List<? extends CompletableFuture<?>> answers, Progress progress, Duration patience) {
         CountDownLatch left = new CountDownLatch(answers.size());
         answers.forEach(answer -> {
             var _ = answer.thenRun(left::countDown);

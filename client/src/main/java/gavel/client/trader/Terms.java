@@ -1,6 +1,8 @@
 package gavel.client.trader;
 
 import gavel.protocol.Listing;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Delivery;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,5 +29,33 @@ final class Terms {
     /** Of a lot that is listed. */
     int position(String name) {
         return Objects.requireNonNull(positions.get(name), name);
+    }
+
+    /** Whether bids are held against the funds after the opening, and carry no deposit. */
+    boolean hasLimit() {
+        return listing.market().collateral() == Collateral.LIMIT;
+    }
+
+    /** Empty unless the lot is divisible. */
+    Optional<Delivery> delivery(String lot) {
+        return lot(lot).flatMap(Listing.Lot::delivery);
+    }
+
+    /** What a deposit must cover. It may be just above any sum of money, but never overflows. */
+    long coverCents(String lot, Ask ask) {
+        return delivery(lot)
+                .map(it -> it.coverCents(ask.price().cents(), ask.mw()))
+                .orElse(ask.price().cents());
+    }
+
+    /** What is wrong with a bid's quantity, or with its lack of one. */
+    Optional<String> misfit(String lot, Optional<Integer> quantity) {
+        if (delivery(lot).isPresent() == quantity.isPresent()) {
+            return Optional.empty();
+        }
+        return Optional.of(lot
+                + (quantity.isEmpty()
+                        ? " is sold by the megawatt, so a bid on it needs a quantity"
+                        : " is sold whole, so a bid on it takes no quantity"));
     }
 }

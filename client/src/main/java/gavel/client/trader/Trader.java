@@ -4,6 +4,7 @@ import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
@@ -11,10 +12,12 @@ import gavel.protocol.tally.LotResult;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * One account at work on one cluster. Thread-safe. A mistake in what is asked throws IllegalArgumentException, and
@@ -110,13 +113,31 @@ public final class Trader {
         Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster()));
     }
 
-    /** The lots that the account won, from the verified result. It pays each one's winning amount. */
+    /** What the account won and owes, lot by lot, from the verified result. Divisible lots need a quorum to list its entries. */
+    public List<Award> awards(AuctionInfo auction) {
+        return awards(auction, results(auction));
+    }
+
+    /** The results of the lots in {@link #awards}. */
     public List<LotResult> winnings(AuctionInfo auction) {
-        return Futures.await(client.reader().result(auction.id())).result().lots().stream()
-                .filter(lot -> lot.winner()
-                        .filter(offer -> offer.account().equals(name()))
-                        .isPresent())
-                .toList();
+        List<LotResult> results = results(auction);
+        Set<String> won = awards(auction, results).stream()
+                .map(award -> award.lot().name())
+                .collect(Collectors.toSet());
+        return results.stream().filter(lot -> won.contains(lot.lot())).toList();
+    }
+
+    private List<LotResult> results(AuctionInfo auction) {
+        return Futures.await(client.reader().result(auction.id())).result().lots();
+    }
+
+    private List<Award> awards(AuctionInfo auction, List<LotResult> results) {
+        Listing listing = bids(auction).listing();
+        // Rows are asked for only once the auction is known to have settled, and the caller's word of it may be older.
+        List<OwnBid> own = listing.hasDivisibleLots()
+                ? bids(Futures.await(client.reader().end(auction.id()))).refresh(Progress.NONE)
+                : bids(auction).stored();
+        return Award.of(name(), listing, results, own);
     }
 
     /** Of one that the catalogue has heard of. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** Says what came of a plan, by the view after its entries were sent and the cluster was read again. */
 final class Verdicts {
     static final String OVERRIDDEN = "a later instruction for this bid has taken its place";
+    static final String WAITS = "the listing was cancelled, and this waits for the next as the bid's last word";
     private static final String KEPT =
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
@@ -78,7 +79,12 @@ final class Verdicts {
 
     /** What the trader has to put right, though the rows may be done. */
     List<String> alerts() {
-        return Stream.of(unexpected(), undone(), stillUndated())
+        Set<String> lots = shown.stream().map(LineId::lot).collect(Collectors.toSet());
+        return Stream.of(
+                        unexpected(),
+                        undone(),
+                        stillUndated(),
+                        view.uncommitted(lots::contains).stream().toList())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -165,7 +171,7 @@ final class Verdicts {
             case WITHDRAW -> line.shown();
             case PASS_OVER ->
                 line.all().stream()
-                        .filter(it -> it.amount.isPresent() && it.amount.equals(step.amount()))
+                        .filter(it -> it.amount.isPresent() && it.amount.equals(step.ask()))
                         .findFirst();
             default ->
                 verdict == Verdict.DONE
@@ -204,9 +210,7 @@ final class Verdicts {
             boolean isChange = word.isWithdrawal() || line.hasUnsharedChange();
             return isChange && !word.isShared()
                     ? new Judged(Verdict.UNCONFIRMED, KEPT)
-                    : new Judged(
-                            Verdict.WAITING,
-                            "the listing was cancelled, and this waits for the next as the bid's last word");
+                    : new Judged(Verdict.WAITING, WAITS);
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()

@@ -21,8 +21,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An account's lines in one auction, as its known entries make them. The auction's cancelled listings are part of it, with
@@ -48,6 +52,7 @@ final class View {
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
+    private @Nullable Map<String, Map<Line, Word>> staged;
 
     /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */
     private final int lastVoiding;
@@ -152,8 +157,8 @@ final class View {
 
     /** Lowest first. Words that count are in the tally's order, and a copy is above the word that it carries over. */
     Comparator<Word> order() {
-        return Comparator.<Word, Precedence>comparing(
-                        word -> new Precedence(word.precedence.revision(), word.isWithdrawal(), Digest.ZERO))
+        return Comparator.<Word, Precedence>comparing(word -> new Precedence(
+                        word.precedence.revision(), word.precedence.tag(), word.isWithdrawal(), Digest.ZERO))
                 .thenComparingInt(word -> listings.indexOf(word.listing))
                 .thenComparing(this::counts)
                 .thenComparing(word -> word.precedence);
@@ -165,6 +170,34 @@ final class View {
 
     Stream<LineView> lines() {
         return lots().flatMap(lot -> on(lot).stream());
+    }
+
+    /** By lot and line, the highest {@link Sets staged} member that would override what stands if its commit arrived. */
+    Map<String, Map<Line, Word>> staged() {
+        if (staged == null) {
+            staged = present().sets().staged().stream()
+                    .filter(word -> isOpen()
+                            && !isVoid(word)
+                            && line(word.id)
+                                    .firm()
+                                    .filter(firm -> firm.precedence.overrides(word.precedence))
+                                    .isEmpty())
+                    .collect(Collectors.groupingBy(
+                            word -> word.id.lot(),
+                            TreeMap::new,
+                            Collectors.toMap(word -> word.id.line(), word -> word, BinaryOperator.maxBy(order()))));
+        }
+        return staged;
+    }
+
+    /** Says so if a book without a commit would change any of these lots. No folder can tell whether its commit is on its way. */
+    Optional<String> uncommitted(Predicate<String> lots) {
+        return staged().keySet().stream()
+                .filter(lots)
+                .findFirst()
+                .map(
+                        lot -> "a book with a change on " + lot
+                                + " was sent, and is not known to be committed. It does not stand, but may yet if its sender was left unconfirmed: set a book to settle that");
     }
 
     /** The lines that have only void words. */
@@ -247,7 +280,10 @@ final class View {
                         && it.terms().lot(wish.lot()).isPresent())
                 .findFirst()
                 .orElseThrow();
-        return first.secrets().furtherLine(first.terms().position(wish.lot()), wish.amount(), wish.reference(), twin);
+        int lot = first.terms().position(wish.lot());
+        return wish.quantity()
+                .map(mw -> first.secrets().furtherLine(lot, wish.amount(), mw, wish.reference(), twin))
+                .orElseGet(() -> first.secrets().furtherLine(lot, wish.amount(), wish.reference(), twin));
     }
 
     /** Validators name the key only of an unsettled auction. Of any other, the entries that they took show it. */

@@ -6,36 +6,72 @@ import gavel.protocol.Money;
 import gavel.protocol.Names;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A bid as the trader states it.
  *
+ * @param amount on a divisible lot, the price for each MWh
+ * @param quantity whole MW. A bid has one just if its lot is divisible
  * @param deposit empty for the lot's listed deposit, or else the account's flat one
  * @param reference the trader's own note, which never leaves its machine. It may be empty
  * @param line the number of the line that it is to take. If it is empty, the library chooses
  * @param row where it is in its file, for error messages
  */
 public record Wish(
-        String lot, Money amount, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
+        String lot,
+        Money amount,
+        Optional<Integer> quantity,
+        Optional<Money> deposit,
+        String reference,
+        String line,
+        Optional<Long> row) {
     /** What a table of bids that Gavel wrote has besides. A file may keep these columns, whether or not it uses them. */
-    static final List<String> LISTED = List.of("amount", "deposit", "state", "stamp", "slot", "auction", "version");
+    static final List<String> LISTED = List.of(
+            "amount",
+            "quantity",
+            "filled",
+            "border",
+            "eic",
+            "delivery_start",
+            "minutes",
+            "deposit",
+            "state",
+            "stamp",
+            "slot",
+            "auction",
+            "version");
 
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
-            List.of("deposit", "reference", "line"),
+            List.of("quantity", "deposit", "reference", "line"),
             LISTED,
             row -> new Wish(
                     row.lot("lot"),
                     row.money("amount"),
+                    row.optionalMegawatts("quantity"),
                     row.optionalMoney("deposit"),
                     row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
                     row.text("line", BidName::line).orElse(""),
                     Optional.of(row.number())));
 
+    /** The same as a whole book. Every row of that is to stand, so it takes none that a list of bids shows as ended. */
+    public static final Sheet.Layout<Wish> BOOK = new Sheet.Layout<>(
+            FILE.required(),
+            Stream.concat(FILE.optional().stream(), Stream.of("state")).toList(),
+            LISTED,
+            row -> {
+                var _ = row.note("state", Wish::unended);
+                return FILE.read().apply(row);
+            });
+
+    private static final Pattern ENDED = Pattern.compile("(?i)withdrawn|replaced|refused|excluded");
     private static final int MAX_REFERENCE_LENGTH = 200;
 
     public Wish {
         Names.checkLot(lot);
+        Ask.check(quantity);
         checked(reference);
         line = BidName.line(line);
     }
@@ -44,12 +80,28 @@ public record Wish(
         this(lot, amount, deposit, reference, "", row);
     }
 
+    public Wish(String lot, Money amount, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
+        this(lot, amount, Optional.empty(), deposit, reference, line, row);
+    }
+
     public static Wish of(String lot, Money amount, Optional<Money> deposit, String reference) {
         return new Wish(Texts.lot(lot), amount, deposit, Texts.clean(reference), "", Optional.empty());
     }
 
     public Wish onLine(String number) {
-        return new Wish(lot, amount, deposit, reference, number, row);
+        return new Wish(lot, amount, quantity, deposit, reference, number, row);
+    }
+
+    public Wish withQuantity(int megawatts) {
+        return new Wish(lot, amount, Optional.of(megawatts), deposit, reference, line, row);
+    }
+
+    Ask ask() {
+        return new Ask(amount, quantity);
+    }
+
+    String sharesLine() {
+        return mistake("line", "another row has line " + line + " of this lot");
     }
 
     /** Says where a mistake in this bid is. */
@@ -68,5 +120,13 @@ public record Wish(
                     .formatted(MAX_REFERENCE_LENGTH, Texts.quote(reference)));
         }
         return reference;
+    }
+
+    private static String unended(String state) {
+        if (ENDED.matcher(state).lookingAt()) {
+            throw new IllegalArgumentException("this bid is listed as " + Texts.quote(state)
+                    + ", and a book would place it: delete the row, or empty this cell");
+        }
+        return state;
     }
 }

@@ -26,7 +26,7 @@ final class Word {
     final long mark;
 
     /** Empty for a withdrawal, and if it cannot be read. */
-    Optional<Money> amount = Optional.empty();
+    Optional<Ask> amount = Optional.empty();
 
     /** Empty also if only another folder has the text. */
     String reference = "";
@@ -38,6 +38,9 @@ final class Word {
     Optional<Fact.Revealed> revealed = Optional.empty();
     Optional<Reason> against = Optional.empty();
     boolean excluded;
+
+    /** Present in a member of a set, once it is no longer {@link Sets staged}. */
+    private Optional<Word> commit = Optional.empty();
 
     Word(Words listing, Entries entry, LineId id, Precedence precedence, long mark) {
         this.listing = listing;
@@ -55,6 +58,21 @@ final class Word {
 
     boolean isWithdrawal() {
         return precedence.withdrawal();
+    }
+
+    boolean isInSet() {
+        return precedence.tag() != Entries.NO_TAG;
+    }
+
+    void countWith(Word itsCommit) {
+        commit = Optional.of(itsCommit);
+        receipt = itsCommit.receipt;
+        against = itsCommit.against;
+    }
+
+    /** The entry whose receipt shows that this one counts. */
+    Word witness() {
+        return commit.orElse(this);
     }
 
     boolean isOwn() {
@@ -89,7 +107,7 @@ final class Word {
 
     /** Whether validators are known to have it, so that the account's other machines can know of it. */
     boolean isShared() {
-        return isProven() || !isOwn();
+        return isProven() || !isOwn() || commit.isPresent();
     }
 
     /** Whether it is known not to be in the cut. */
@@ -105,7 +123,8 @@ final class Word {
     }
 
     Optional<Rank> rank() {
-        return receipt.map(Receipt::rank).or(() -> revealed.map(it -> it.row().rank()));
+        return receipt.map(it -> commit.isPresent() ? it.rank().ofMember(entry.memberIndex(0)) : it.rank())
+                .or(() -> revealed.map(it -> it.row().rank()));
     }
 
     Optional<Status> status() {
@@ -113,7 +132,7 @@ final class Word {
     }
 
     Optional<Evidence> evidence() {
-        return receipt.<Evidence>map(it -> new ReceiptFile(slot, it))
+        return receipt.<Evidence>map(it -> new ReceiptFile(witness().slot, it))
                 .or(() -> revealed.flatMap(Fact.Revealed::proof).map(proof -> new RowProofFile(slot, proof)));
     }
 

@@ -4,7 +4,6 @@ import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
-import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -12,6 +11,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
+import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.math.BigInteger;
@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that is known of one account in one listing. It is a sum of facts, in any order and however often each comes. */
@@ -40,6 +41,7 @@ final class Words {
     private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
     private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
+    private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
     private final Set<Word> untimed = new LinkedHashSet<>();
     private final Set<Word> lackedKey = new HashSet<>();
@@ -54,6 +56,7 @@ final class Words {
 
     // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
     private final Map<LineId, Long> heldCents = new HashMap<>();
+    private final Map<String, Long> exposureCents = new HashMap<>();
     private final Set<LineId> changed = new HashSet<>();
     private BigInteger allHeldCents = BigInteger.ZERO;
 
@@ -95,7 +98,15 @@ final class Words {
 
     /** Whether the listing has ended, and validators have no entry that is not here. */
     boolean isComplete() {
-        return completeAt == bySlot.size();
+        return completeAt == count();
+    }
+
+    int count() {
+        return bySlot.size() + sets.staged().size() + sets.commits().size();
+    }
+
+    Sets sets() {
+        return sets;
     }
 
     /** Whether it was listed before 4.0.0. */
@@ -113,7 +124,12 @@ final class Words {
     }
 
     List<Digest> slots() {
-        return Stream.concat(bySlot.keySet().stream(), oldSlots.stream()).toList();
+        return Stream.concat(
+                        Stream.of(bySlot.values(), sets.staged(), sets.commits())
+                                .flatMap(Collection::stream)
+                                .map(word -> word.slot),
+                        oldSlots.stream())
+                .toList();
     }
 
     Collection<Word> unproven() {
@@ -165,14 +181,33 @@ final class Words {
                 .orElse(0);
     }
 
+    /** What each of the lot's lines asks for, by the highest of these words that can count. */
+    Map<Line, Optional<Ask>> highestAsks(String lot, Predicate<Word> these) {
+        Map<Line, Optional<Ask>> asks = new HashMap<>();
+        on(lot).forEach((line, words) -> words.stream()
+                .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
+                .max(Comparator.comparing(word -> word.precedence))
+                .ifPresent(word -> asks.put(line, word.amount)));
+        return asks;
+    }
+
+    /** All the deposits, or under a credit limit the exposure. */
     BigInteger heldCents() {
-        for (LineId id : changed) {
-            long cents = heldCents(id);
-            long before = Objects.requireNonNullElse(heldCents.put(id, cents), 0L);
-            allHeldCents = allHeldCents.add(BigInteger.valueOf(cents - before));
+        boolean hasLimit = terms.filter(Terms::hasLimit).isPresent();
+        changed.forEach(id -> hold(heldCents, id, hasLimit ? 0 : heldCents(id)));
+        if (hasLimit) {
+            changed.stream()
+                    .map(LineId::lot)
+                    .distinct()
+                    .forEach(lot -> hold(exposureCents, lot, Exposure.held(this, lot)));
         }
         changed.clear();
         return allHeldCents;
+    }
+
+    private <K> void hold(Map<K, Long> parts, K part, long cents) {
+        long before = Objects.requireNonNullElse(parts.put(part, cents), 0L);
+        allHeldCents = allHeldCents.add(BigInteger.valueOf(cents - before));
     }
 
     void apply(Fact fact) {
@@ -191,11 +226,16 @@ final class Words {
                 learn(slot, word -> word.against = word.hasFailed() ? word.against : Optional.of(reason));
             case Fact.Revealed revealed ->
                 learn(revealed.slot(), word -> {
-                    word.revealed = Optional.of(revealed);
-                    word.amount = word.amount.or(revealed.row()::amount);
+                    word.excluded = revealed.row().status() == Status.INCOMPLETE;
+                    word.revealed = Optional.of(revealed).filter(_ -> !word.excluded);
+                    word.receipt = word.receipt.filter(_ -> !word.excluded);
+                    word.amount = word.amount.or(() -> Ask.in(revealed.row()));
                 });
             case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
-            case Fact.Listed(Listing listing) -> terms = Optional.of(new Terms(listing));
+            case Fact.Listed(Listing listing) -> {
+                terms = Optional.of(new Terms(listing));
+                changed.addAll(heldCents.keySet());
+            }
             case Fact.Read read -> {
                 lastRead =
                         lastRead.filter(last -> last.timeNs() > read.timeNs()).or(() -> Optional.of(read));
@@ -233,7 +273,7 @@ final class Words {
                 ? Entries.NO_MARK
                 : OLD_MARK.hash(old.reference()).w0();
         Word word = new Word(this, old.entry(), new LineId(old.lot(), old.line()), old.precedence(), mark);
-        word.amount = old.amount();
+        word.amount = old.amount().map(price -> new Ask(price, Optional.empty()));
         name(word, old.reference());
         word.receipt = old.receipt();
         word.against = old.refusal();
@@ -244,6 +284,7 @@ final class Words {
 
     /** For an entry that could not be stored, and so was never sent. */
     void remove(Word word) {
+        sets.remove(word);
         bySlot.remove(word.slot);
         untimed.remove(word);
         unproven.remove(word);
@@ -254,10 +295,18 @@ final class Words {
         changed.add(word.id);
     }
 
-    private Word add(Entries entry, String lot, Optional<Money> amount) {
+    private Word add(Entries entry, String lot, Optional<Ask> amount) {
         Digest slot = entry.slot(auction, shard, 0);
-        Word word = in(slot).orElseGet(() -> index(
-                new Word(this, entry, new LineId(lot, entry.line(0, slot)), entry.precedence(0, slot), entry.mark(0))));
+        Word word = in(slot).or(() -> sets.in(slot)).orElseGet(() -> {
+            Word fresh = new Word(
+                    this,
+                    entry,
+                    new LineId(lot, entry.line(0, slot)),
+                    entry.precedence(0, slot),
+                    entry.isCommit(0) ? Entries.NO_MARK : entry.mark(0));
+            (fresh.isInSet() ? sets.add(fresh) : List.of(fresh)).forEach(this::index);
+            return fresh;
+        });
         word.amount = word.amount.or(() -> amount);
         return word;
     }
@@ -271,7 +320,7 @@ final class Words {
         }
     }
 
-    private Word index(Word word) {
+    private void index(Word word) {
         bySlot.put(word.slot, word);
         byLot.computeIfAbsent(word.id.lot(), _ -> new LinkedHashMap<>(2))
                 .computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1))
@@ -280,11 +329,12 @@ final class Words {
         if (!word.isProven()) {
             unproven.add(word);
         }
-        return word;
     }
 
+    /** What is learnt of a commit holds for its members. */
     private void learn(Digest slot, Consumer<Word> news) {
-        in(slot).ifPresent(word -> {
+        sets.in(slot).ifPresent(news);
+        in(slot).map(List::of).orElseGet(() -> sets.membersOf(slot)).forEach(word -> {
             news.accept(word);
             changed.add(word.id);
             if (word.isProven()) {

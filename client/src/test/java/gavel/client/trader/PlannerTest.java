@@ -52,7 +52,7 @@ class PlannerTest {
     void consentToAPreviewDoesNotCoverABidThatHasComeSince() {
         main.send(place("south", 100));
         Planner.Planned shown = main.plan(place("south", 200), Consent.NONE);
-        Consent consent = Consent.to(new Plan(shown.steps(), shown.mistakes(), Optional.empty()));
+        Consent consent = Consent.to(new Plan(shown.steps(), shown.mistakes(), Optional.empty(), Optional.empty()));
         assertThat(unallowed(place("south", 200), consent)).isEmpty();
         auction.machine().send(place("south", 300), Slip.Kind.FURTHER);
         assertThat(unallowed(place("south", 200), consent)).containsExactly(Slip.Kind.FURTHER);

@@ -452,14 +452,23 @@ class TwoMachinesTest {
                 new LineId("north", Line.FIRST),
                 new Revision(Revision.MOST),
                 0,
-                Optional.of(money(399)),
+                Optional.of(new Ask(money(399), Optional.empty())),
                 money(500),
                 "",
                 Origin.ELSEWHERE);
         thief.carryOut(
                 Way.CONFIRMED,
                 setting,
-                new Planner.Planned(List.of(), List.of(), List.of(), List.of(last), List.of(), Set.of(), Map.of()));
+                new Planner.Planned(
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(last),
+                        List.of(),
+                        Set.of(),
+                        Map.of(),
+                        false,
+                        Optional.empty()));
         main.send(withdraw("north"));
         endOfTheft.run();
         main.keys.add(auction.key);

@@ -44,6 +44,11 @@ public final class KeySecrets {
         return Line.startOf(LINE.hash(seed, auction, lot, amount.cents(), reference, twin));
     }
 
+    /** The same for a step of a curve, where the quantity is one of the words. */
+    public Line furtherLine(int lot, Money price, int megawatts, String reference, int twin) {
+        return Line.startOf(LINE.hash(seed, auction, lot, price.cents(), reference, twin, megawatts));
+    }
+
     /**
      * The 8 bytes that give a header an r of its own. One r with two amounts would show their difference, so the content
      * goes into these too, in case a restored machine draws the same {@code fresh} bytes again.

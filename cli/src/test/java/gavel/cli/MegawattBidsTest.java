@@ -1,0 +1,132 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.Market.Ran;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A desk's commands on lots that are sold by the megawatt, with deposits and under a credit limit. */
+class MegawattBidsTest {
+    private static final String LOTS = """
+            lot,reserve,quantity,minutes,delivery_start
+            hour,1,100,60,2027-03-01T13:00+01:00
+            quarter,1,10,15,2027-03-01T14:00+01:00
+            whole,1,,,
+            """;
+
+    @TempDir
+    Path folder;
+
+    private Venue venue;
+    private Path desk;
+    private Instant close;
+
+    @BeforeEach
+    void start() throws Exception {
+        venue = new Venue(folder);
+        desk = venue.enrol("desk", 3_000);
+        close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
+    }
+
+    @AfterEach
+    void stop() {
+        venue.close();
+    }
+
+    @Test
+    void aQuantityThatIsMissingMisplacedOrUncoveredStopsTheFile() {
+        list("deposit");
+        Path file = venue.file("""
+                lot,amount,quantity,deposit
+                hour,5,,500
+                whole,5,3,500
+                quarter,200.01,10,500
+                hour,90071992547409,1000000,500
+                quarter,200,10,500
+                """);
+        assertThat(gives(2, "bid send " + file).err())
+                .contains(
+                        "row 2, column quantity: hour is sold by the megawatt",
+                        "row 3, column quantity: whole is sold whole")
+                .contains("10 MW at 200.01 could cost 500.03", "could cost more than");
+        assertThat(gives(2, "bid place quarter 200 --quantity 10 --deposit 500").err())
+                .contains("--allow deposit");
+        assertThat(gives(2, "bid place hour 5 --quantity 0 --deposit 500").err())
+                .contains("1 to 1000000 whole MW");
+        assertThat(gives(0, "bid list").out()).contains("0 bids");
+    }
+
+    @Test
+    void aCurveIsCarriedOverAndAnotherQuantityIsAnotherBid() {
+        list("deposit");
+        gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base");
+        gives(0, "bid place hour 5 --quantity 20 --deposit 500");
+        gives(0, "bid place hour 5 --quantity 30 --deposit 500");
+        assertThat(gives(0, "bid place hour 5 --quantity 30 --deposit 500").err())
+                .contains("not placed twice");
+        assertThat(gives(2, "bid replace base 6").err()).contains("needs a quantity");
+        assertThat(gives(0, "bid replace base 5 --quantity 11").out()).contains("11 MW at 5.00 on hour");
+
+        close = close.plusSeconds(60);
+        venue.ok("exchange", "postpone", venue.file(LOTS), "--name", "day", "--close", close, "--reason", "Fog");
+        useBareKey();
+        gives(0, "bid again");
+        assertThat(winnings()).contains("hour,,,2027-03-01T13:00+01:00,60,1.00,61,61,61.00");
+    }
+
+    @Test
+    void aBookUnderALimitHasTheTallysExposureAndIsChargedToTheCent() {
+        list("limit");
+        assertThat(gives(2, "bid place whole 5 --deposit 9").err()).contains("carry no deposit");
+        // At most 120 MW at 20.00 for an hour, 12 MW at 7.01 for a quarter, and the whole lot: 2400.00 + 21.03 +
+        // 578.97.
+        String book = "lot,amount,quantity,reference\nhour,30,70,a\nhour,20,50,b\nquarter,7.01,12,c\nwhole,";
+        assertThat(gives(2, "bid set " + venue.file(book + "578.98,,d")).err())
+                .contains("exposure would rise by 3000.01");
+        gives(0, "bid set " + venue.file("lot,amount,quantity\nquarter,1000,12"));
+        gives(0, "bid set " + venue.file(book + "578.97,,d"));
+        assertThat(gives(2, "bid place quarter 7.01 --quantity 1").err()).contains("0.00 free");
+        assertThat(gives(0, "bid list").out()).contains("exposure is 3000.00").doesNotContain("deposit");
+        assertThat(gives(0, "account show").out())
+                .containsPattern("exposure +3000.00")
+                .containsPattern("free +0.00");
+
+        assertThat(winnings())
+                .contains("60,20.00,120,100,2000.00,a; b,", "15,7.01,12,10,17.53,c,", "578.97,,,578.97,d,");
+        assertThat(gives(0, "account winnings").out()).contains("owes 2596.50");
+        assertThat(venue.charged("desk")).hasToString("2596.50");
+        useBareKey();
+        assertThat(gives(0, "bid list --csv").out()).contains("30.00,70,70,", "20.00,50,30,");
+    }
+
+    private void list(String collateral) {
+        venue.ok("exchange", "list", venue.file(LOTS), "--name", "day", "--close", close, "--collateral", collateral);
+    }
+
+    private void useBareKey() {
+        Path bare = venue.path("bare");
+        venue.ok("account", "create", "desk", "--dir", bare, "--from-key", desk.resolve("key-1.json"));
+        desk = bare;
+    }
+
+    private String winnings() {
+        venue.advanceTo(close);
+        gives(0, "auction results --wait");
+        return gives(0, "account winnings --csv").out();
+    }
+
+    private Ran gives(int exit, String command) {
+        Ran ran = venue.run(Map.of("--account", desk, "--auction", "day"), List.of(command.split(" ")));
+        assertThat(ran.exit()).as("%s: %s", command, ran).isEqualTo(exit);
+        return ran;
+    }
+}

@@ -1,0 +1,184 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Plan.Action;
+import gavel.client.trader.Plan.Step;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
+final class Booking {
+    private final Planner planner;
+    private final View view;
+    private final Timing timing;
+    private final List<Wish> wishes;
+    private final Map<Integer, Step> steps = new TreeMap<>();
+    private final List<Step> withdrawals = new ArrayList<>();
+
+    /** A set has one revision, which is known only once every line has been seen. */
+    private final List<Function<Revision, Draft>> members = new ArrayList<>();
+
+    private final Origin origin;
+    private Revision revision;
+    private boolean overtaken;
+
+    Booking(Planner planner, List<Wish> wishes) {
+        this.planner = planner;
+        this.view = planner.view;
+        this.timing = planner.setting.timing();
+        this.wishes = wishes;
+        this.origin = new Origin(timing.given(), Optional.empty());
+        this.revision = timing.revision();
+    }
+
+    void plan() {
+        Map<String, List<Integer>> byLot = planner.byLot(wishes);
+        Stream.concat(view.lots(), view.staged().keySet().stream())
+                .filter(lot -> planner.unlisted(lot).isEmpty())
+                .forEach(lot -> byLot.putIfAbsent(lot, List.of()));
+        byLot.forEach(this::plan);
+        if (overtaken) {
+            planner.mistake(
+                    Optional.empty(),
+                    "the account's bids were changed while this book waited: give it again if you still mean it");
+        }
+        // Even a book with no row to send rests on the read.
+        planner.setting
+                .unread()
+                .ifPresent(why -> planner.stopUnlessAllowed(Planner.slip(Slip.Kind.UNREAD, "present", why)));
+        if (!timing.timed()) {
+            planner.mistake(Optional.empty(), "a book needs the validators' time, which the folder cannot tell");
+        }
+        steps.values().forEach(planner::add);
+        withdrawals.forEach(planner::add);
+        members.forEach(member -> planner.copy(member.apply(revision)));
+    }
+
+    private void plan(String lot, List<Integer> rows) {
+        Map<Line, Integer> taken = chooseLines(lot, rows);
+        Set<Line> lines = new LinkedHashSet<>(taken.keySet());
+        view.on(lot).forEach(line -> lines.add(line.id().line()));
+        lines.addAll(view.staged().getOrDefault(lot, Map.of()).keySet());
+        for (Line number : lines) {
+            LineView line = view.line(new LineId(lot, number));
+            overtaken |= line.highest()
+                    .filter(word -> timing.isBefore(word) || timing.mayHaveSleptThrough(word))
+                    .isPresent();
+            Integer row = taken.get(number);
+            if (row != null) {
+                set(line, row);
+            } else if (line.isWanted() || !isSettled(line)) {
+                withdraw(line);
+            }
+        }
+    }
+
+    /** A row stays on the line of a bid that asks the same, so that a new step in a curve costs the others no rank in a tie. */
+    private Map<Line, Integer> chooseLines(String lot, List<Integer> rows) {
+        Map<Line, Integer> taken = new TreeMap<>();
+        List<Integer> left = new ArrayList<>();
+        for (int row : rows) {
+            Wish wish = wishes.get(row);
+            if (wish.line().isEmpty()) {
+                left.add(row);
+            } else if (taken.putIfAbsent(Line.parse(wish.line()), row) != null) {
+                planner.mistake(wish.row(), wish.sharesLine());
+            }
+        }
+        keepLines(
+                lot,
+                left,
+                taken,
+                top -> List.of(top.amount, top.mark),
+                wish -> List.of(Optional.of(wish.ask()), planner.mark(lot, wish.reference())));
+        keepLines(lot, left, taken, top -> top.amount, wish -> Optional.of(wish.ask()));
+        long number = 1;
+        for (int row : left) {
+            while (taken.putIfAbsent(Line.numbered(number), row) != null) {
+                number++;
+            }
+        }
+        return taken;
+    }
+
+    private <K> void keepLines(
+            String lot,
+            List<Integer> rows,
+            Map<Line, Integer> taken,
+            Function<Word, K> ofBid,
+            Function<Wish, K> ofRow) {
+        Map<K, Deque<Line>> free = new HashMap<>();
+        for (LineView line : view.on(lot)) {
+            if (line.isWanted() && !taken.containsKey(line.id().line())) {
+                free.computeIfAbsent(ofBid.apply(line.top().orElseThrow()), _ -> new ArrayDeque<>(1))
+                        .add(line.id().line());
+            }
+        }
+        if (!free.isEmpty()) {
+            rows.removeIf(row -> {
+                Optional<Line> line = Optional.ofNullable(free.get(ofRow.apply(wishes.get(row))))
+                        .map(Deque::poll);
+                line.ifPresent(it -> taken.put(it, row));
+                return line.isPresent();
+            });
+        }
+    }
+
+    /** Whether its last word stands, and nothing is known that could yet take its place. Any other line is sent. */
+    private boolean isSettled(LineView line) {
+        return timing.read() && line.highest().equals(line.firm()) && !line.isUntimed();
+    }
+
+    private void set(LineView line, int row) {
+        Wish wish = wishes.get(row);
+        planner.depositFor(wish).ifPresent(deposit -> {
+            Optional<Ask> ask = Optional.of(wish.ask());
+            Optional<Word> same = line.firm().filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit));
+            long mark = planner.mark(wish.lot(), wish.reference());
+            boolean stands =
+                    isSettled(line) && same.filter(firm -> firm.mark == mark).isPresent();
+            if (!stands) {
+                stage(line, ask, deposit, mark, wish.reference());
+            }
+            Action action = stands
+                    ? Action.REPEAT
+                    : same.isPresent() ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
+            List<Slip> slips = same.isPresent() ? List.of() : planner.slips(wish, deposit);
+            steps.put(
+                    row,
+                    Planner.step(action, line, wish.reference(), ask, deposit, slips)
+                            .placedBeside(List.of(), action != Action.PLACE));
+        });
+    }
+
+    private void withdraw(LineView line) {
+        String reference = line.top().map(view::reference).orElse("");
+        stage(
+                line,
+                Optional.empty(),
+                Money.ZERO,
+                line.top().map(top -> top.mark).orElse(Entries.NO_MARK),
+                reference);
+        if (line.isLive()) {
+            withdrawals.add(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));
+        }
+    }
+
+    private void stage(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {
+        revision = line.highest().map(word -> Planner.above(word, revision)).orElse(revision);
+        members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin));
+    }
+}

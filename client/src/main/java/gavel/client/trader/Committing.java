@@ -1,0 +1,72 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.Fate;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Receipt;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends a book: first its members, and its commit once they all have receipts. The commit is never stored before it is sent. So
+ * only the call that sealed a book can make it count, and no restart, backup or other machine commits one that was given up.
+ */
+record Committing(Command.Stored stored, Progress progress, Duration patience) {
+    /** Throws if the book is sure not to count. */
+    Outcome deliver() {
+        OwnAuction auction = stored.auction();
+        Optional<Entries> commit = stored.commit();
+        commit.ifPresent(this::send);
+        Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
+        Survey.Reading reading = Survey.await(auction.survey.start(), patience);
+        List<String> unwritten = auction.trader.stores.flush();
+        return auction.look(view -> {
+            boolean proven = slot.isEmpty()
+                    || slot.flatMap(view.present().sets()::in)
+                            .filter(Word::isProven)
+                            .isPresent();
+            Optional<String> unsure = proven
+                    ? reading.doubt().map(why -> "the book could not be read back, since " + why)
+                    : Optional.of("the book's commit has no receipt, so either all of the book counts or none of it");
+            BookVerdicts verdicts = new BookVerdicts(stored.planned().steps(), view, unsure);
+            Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
+            return new Outcome(view.auction(), verdicts.rows(), caveats.orInDoubt(unsure), slot);
+        });
+    }
+
+    private void send(Entries commit) {
+        OwnAuction auction = stored.auction();
+        List<Fate> lacking = auction.sender.sendOnce(Word.bytes(stored.sealed()), progress, patience).stream()
+                .filter(fate -> !(fate instanceof Fate.Acknowledged))
+                .toList();
+        if (!lacking.isEmpty()) {
+            throw notSet(lacking);
+        }
+        Fate fate = auction.sender.sendOnce(commit, Progress.NONE, patience).getFirst();
+        if (fate instanceof Fate.Refused) {
+            throw notSet(List.of(fate));
+        } else if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
+            Fact.Leaf leaf = new Fact.Leaf(commit.slot(auction.id, auction.trader.shard, 0), receipt.path());
+            var _ = auction.trader.stores.look(() -> {
+                auction.store.learn(new Fact.Found(commit, "", Optional.empty(), false));
+                auction.store.learn(new Fact.Receipts(receipt.next(), List.of(leaf)));
+                return leaf;
+            });
+        }
+    }
+
+    private ClusterException notSet(List<Fate> lacking) {
+        var _ = stored.auction().trader.stores.flush();
+        Optional<Reason> reason =
+                lacking.stream().flatMap(fate -> fate.against().stream()).max(Comparator.comparing(Reason::isFinal));
+        return new ClusterException(
+                reason.filter(Reason::isFinal).isPresent(),
+                "the book was not set, and the bids are as they were: "
+                        + reason.map(Reason::explanation)
+                                .orElse(lacking.size() + " of its entries got no receipt in time"));
+    }
+}

@@ -1,0 +1,95 @@
+package gavel.client.trader;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * One listing's sets. A member is <i>staged</i>, and on no line, until validators have shown or receipted its commit and every
+ * other member is known. So nothing that looks at lines can take part of a book for a bid, in any folder. From then on a member
+ * is a word like any other, whose receipt is its commit's.
+ */
+final class Sets {
+    private record Name(VerifyingKey key, long revision, long tag) {
+        Name(Word word) {
+            this(word.entry.key(0), word.precedence.revision(), word.precedence.tag());
+        }
+    }
+
+    private final Map<Name, List<Word>> waiting = new HashMap<>();
+    private final Map<Digest, Word> staged = new LinkedHashMap<>();
+    private final Map<Digest, Word> commits = new HashMap<>();
+    private final Map<Name, Word> unfulfilled = new HashMap<>();
+    private final Map<Digest, List<Word>> membersByCommit = new HashMap<>();
+
+    /** The staged member or the commit in this slot. */
+    Optional<Word> in(Digest slot) {
+        return Optional.ofNullable(staged.getOrDefault(slot, commits.get(slot)));
+    }
+
+    Collection<Word> staged() {
+        return staged.values();
+    }
+
+    Collection<Word> commits() {
+        return commits.values();
+    }
+
+    /** None unless that is the slot of a commit whose set is whole. */
+    List<Word> membersOf(Digest commit) {
+        return membersByCommit.getOrDefault(commit, List.of());
+    }
+
+    /** Takes a new member or commit, and returns the members that are no longer staged. */
+    List<Word> add(Word word) {
+        Name name = new Name(word);
+        List<Word> known = waiting.computeIfAbsent(name, _ -> new ArrayList<>());
+        if (word.entry.isCommit(0)) {
+            commits.put(word.slot, word);
+            unfulfilled.put(name, word);
+        } else {
+            staged.put(word.slot, word);
+            known.add(word);
+        }
+        Word commit = unfulfilled.get(name);
+        return commit == null ? List.of() : release(name, commit, known);
+    }
+
+    void remove(Word member) {
+        if (staged.remove(member.slot) != null) {
+            waiting.remove(new Name(member));
+        }
+    }
+
+    private List<Word> release(Name name, Word commit, List<Word> known) {
+        List<Word> members = commit
+                .entry
+                .commit(0)
+                .members(
+                        known.size() < commit.entry.commit(0).count()
+                                ? new int[0]
+                                : IntStream.range(0, known.size()).toArray(),
+                        i -> known.get(i).entry.memberIndex(0),
+                        i -> known.get(i).slot)
+                .stream()
+                .flatMap(indexes -> IntStream.of(indexes).mapToObj(known::get))
+                .toList();
+        if (!members.isEmpty()) {
+            waiting.remove(name);
+            unfulfilled.remove(name);
+            membersByCommit.put(commit.slot, members);
+            for (Word member : members) {
+                staged.remove(member.slot);
+                member.countWith(commit);
+            }
+        }
+        return members;
+    }
+}
