@@ -16,11 +16,18 @@ export function ticks(values: number[]): number[] {
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 6 });
 
+/** 0, and the powers of ten up to the first that is above these. */
+function decades(values: number[]): number[] {
+  const digits = String(Math.max(...values)).length;
+  return [0, ...Array.from({ length: digits }, (_, at) => 10 ** (at + 1))];
+}
+
 /** `y` is in percent from the top, and puts a price that is off the scale on its edge. */
-export function priceAxis(prices: bigint[]) {
-  const levels = ticks(prices.map(Number));
+export function priceAxis(prices: bigint[], logarithmic = false) {
+  const levels = (logarithmic ? decades : ticks)(prices.map(Number));
   const [low = 0, high = 1] = [levels[0], levels.at(-1)];
-  const share = (cents: bigint | number) => (Number(cents) - low) / (high - low);
+  const share = (cents: bigint | number) =>
+    logarithmic ? Math.log1p(Number(cents)) / Math.log1p(high) : (Number(cents) - low) / (high - low);
   const y = (cents: bigint | number) => 100 - 100 * Math.min(1, Math.max(0, share(cents)));
   const end = levels.every((cents) => cents % 100 === 0) ? -3 : undefined;
   const rules = levels.map((cents) => (

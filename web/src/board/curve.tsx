@@ -3,8 +3,8 @@ import type { DemandStep } from "../client/verify.ts";
 import { money, number } from "../ui/format.ts";
 import { priceAxis, Stretched, ticks } from "./axis.tsx";
 
-/** The share of the offer that may be bid off the top of the scale, so that a few MW at any price do not flatten the rest. */
-const OFF_THE_TOP = 0.02;
+/** Real curves start at hundreds of times their price. Past this ratio a linear scale would hide the crossing. */
+const STEEPEST = 20n;
 /** The chart ends at so many times the offer, for the same reason. */
 const WIDEST = 8;
 
@@ -15,10 +15,10 @@ export function Curve({ steps, offeredMw, result }: { steps: DemandStep[]; offer
     return null;
   }
   const { price, soldMw = 0 } = result.cleared ?? {};
-  const top = steps.find(({ totalMw }) => totalMw > OFF_THE_TOP * offeredMw) ?? dearest;
-  const axis = priceAxis([0n, top.price, result.reserve ?? 0n]);
-  const marks = ticks([0, offeredMw, Math.min(cheapest.totalMw, WIDEST * offeredMw)]);
-  const widthMw = marks.at(-1) ?? 1;
+  const logarithmic = price !== undefined && dearest.price > STEEPEST * price;
+  const axis = priceAxis([0n, dearest.price, result.reserve ?? 0n], logarithmic);
+  const widthMw = Math.min(1.1 * Math.max(offeredMw, cheapest.totalMw), WIDEST * offeredMw);
+  const marks = ticks([0, widthMw]).filter((mw) => mw <= widthMw);
   const x = (mw: number) => Math.min(100, (100 * mw) / widthMw);
   const stairs = steps.map((step) => `V${axis.y(step.price)} H${x(step.totalMw)}`).join(" ");
   const outcome = price === undefined ? "Nothing is sold" : `${number(soldMw)} MW are sold at ${money(price)}`;
@@ -53,8 +53,8 @@ export function Curve({ steps, offeredMw, result }: { steps: DemandStep[]; offer
         {price !== undefined && <span class="won">Price and MW sold</span>}
         {Boolean(result.reserve) && <span class="reserve">Reserve</span>}
         <p>
-          Euros for each MWh, by MW.
-          {(axis.isOff(dearest.price) || cheapest.totalMw > widthMw) && " Bids off the scale are on its edge."}
+          Euros for each MWh, by MW{logarithmic && ", on a logarithmic scale of prices"}.
+          {cheapest.totalMw > widthMw && " Bids off the scale are on its edge."}
         </p>
       </figcaption>
     </figure>

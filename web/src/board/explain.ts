@@ -122,7 +122,9 @@ function clearing(
     `${money(price)} is the highest price at which the demand covers the offer, and every winner pays it.`,
   ];
   if (filled < asked) {
-    reasons.push(`Bids at that price asked for ${number(asked)} MW and got ${number(filled)} MW, ${rule}.`);
+    reasons.push(
+      `Bids at that price asked for ${number(asked)} MW and got ${number(filled)} MW${margin.length > 1 ? `, ${rule}` : ""}.`,
+    );
   }
   if (soldMw < offer.mw) {
     reasons.push(`The parts are rounded down to whole MW, which left ${number(offer.mw - soldMw)} MW unsold.`);
