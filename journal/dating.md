@@ -42,8 +42,8 @@ These were weighed on paper, and only the rule above was built.
   empty lot, it stands, unconfirmed, until its folder's next read and resend.
 - **A price from an outage that ends in the last moments,** too late for a read, loses to an unseen earlier one, where a running program's used to win. It is unconfirmed. Dating
   it blindly would let the postponement that usually follows carry it over a withdrawal.
-- **A withdrawal whose machine sleeps before its read** is dated too late, and can take out a bid that was given meanwhile. A price is refused then, but a clock that is set
-  forward looks the same, and must not stop a withdrawal.
+- **A change whose machine sleeps before its read** would be dated too late, so it is refused if another machine may have written the line meanwhile. A slow clock that is put right by
+  over 30 s during the command looks the same, and the trader must then give the change again. Withdrawals were exempt at first, and could so take out a later bid with no word.
 - `limits.txt` has three histories in which no machine could have known better, and checks what the trader is told.
 
 ## What failed, and the cost

@@ -149,8 +149,7 @@ final class Planner {
         if (line.top().filter(timing::isBefore).isPresent()) {
             return;
         }
-        // A clock that is set forward looks like a sleep, and must not stop a withdrawal.
-        if (amount.isPresent() && line.top().filter(timing::mayHaveSleptThrough).isPresent()) {
+        if (line.top().filter(timing::mayHaveSleptThrough).isPresent()) {
             mistake(
                     Optional.empty(),
                     "the machine slept or its clock was set while this waited, and the bid on %s may have changed since: give it again if you still mean it"

@@ -31,9 +31,13 @@ record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean re
         return Revision.at(dateNs());
     }
 
-    /** If so, the request may be older than its date says. */
+    /**
+     * If so, the request may be older than its date says. A clock that is set forward looks the same, unless it agreed with the
+     * date before it was set.
+     */
     boolean mayHaveSlept() {
-        return given.uncounted(now).compareTo(CORRECTION) > 0;
+        return given.uncounted(now).compareTo(CORRECTION) > 0
+                && Math.abs(dateNs() - given.wallNs()) > CORRECTION.toNanos();
     }
 
     /** Whether the word may have been given while this request's machine slept. */

@@ -86,11 +86,13 @@ class DatingTest {
     }
 
     @Test
-    void onlyAWithdrawalOverridesWhatItsMachineMayHaveSleptThrough() {
+    void noChangeOverridesWhatItsMachineMayHaveSleptThrough() {
         other.send(replace("a", 50));
         main.slept = Duration.ofHours(1);
         assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("the machine slept");
+        assertThatThrownBy(() -> main.send(withdraw("a"))).hasMessageContaining("the machine slept");
         assertThat(auction.standing()).containsExactly("north 50");
+        main.slept = Duration.ZERO;
         assertThat(verdicts(main.send(withdraw("a")))).containsExactly(Verdict.DONE);
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,15 +50,5 @@ class RemaindersTest {
         other.send(withdraw("north"));
         main.send(Way.NEVER_READ, place("north", 190));
         assertThat(auction.standing()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a sleep looks like a clock that was set forward", withExceptions = AssertionError.class)
-    void aWithdrawalLeavesAPriceThatWasGivenWhileItsMachineSlept() {
-        main.send(place("north", 100));
-        other.send(replace("north", 50));
-        main.slept = Duration.ofHours(1);
-        main.send(withdraw("north"));
-        assertThat(auction.standing()).containsExactly("north 50");
     }
 }
