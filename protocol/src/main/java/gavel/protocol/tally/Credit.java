@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.OptionalLong;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
@@ -30,15 +31,16 @@ final class Credit {
 
     /** The bids under this key that its account's funds do not cover. */
     IntStream unfunded(int key) {
-        int[] bids =
-                Arrays.stream(register.slotsOfKey(key)).filter(this::isExposed).toArray();
-        // Whether they all fit does not depend on their order, and most accounts' do.
-        if (judge(key, bids).isEmpty()) {
+        int[] bids = Arrays.stream(register.slotsOfKey(key)).filter(this::isExposed).toArray();
+        OptionalLong limitCents = judge(key, bids).mapToLong(contents::cents).max();
+        if (limitCents.isEmpty()) {
             return IntStream.empty();
         }
-        int[] inOrder =
-                Arrays.stream(contents.tieOrder(bids)).map(at -> bids[at]).toArray();
-        return judge(key, inOrder).stream().map(at -> inOrder[at]);
+        // Ranks are dear to look up, and matter only at the one amount where the funds run out.
+        int[] tied = Arrays.stream(bids).filter(bid -> contents.cents(bid) == limitCents.getAsLong()).toArray();
+        return judge(key, IntStream.concat(
+                Arrays.stream(contents.tieOrder(tied)).map(at -> tied[at]),
+                Arrays.stream(bids).filter(bid -> contents.cents(bid) != limitCents.getAsLong())).toArray());
     }
 
     private boolean isExposed(int slot) {
@@ -47,15 +49,16 @@ final class Credit {
                 && lots.get(register.lot(slot)).takes(contents.mw(slot));
     }
 
-    private BitSet judge(int key, int[] bids) {
-        Asks asks = new Asks(
-                Arrays.stream(bids).mapToLong(contents::cents).toArray(),
-                Arrays.stream(bids).map(bid -> Math.max(1, contents.mw(bid))).toArray());
-        return CreditLimit.judge(
-                        new Money(standings.fundsCents(key)),
-                        asks,
-                        Arrays.stream(bids).map(register::lot).toArray(),
-                        deliveries::get)
-                .unfunded();
+    /** Those that are unfunded, if equal bids rank in this order. */
+    private IntStream judge(int key, int[] bids) {
+        long[] cents = new long[bids.length];
+        int[] mws = new int[bids.length];
+        int[] onLots = new int[bids.length];
+        for (int at = 0; at < bids.length; at++) {
+            cents[at] = contents.cents(bids[at]);
+            mws[at] = Math.max(1, contents.mw(bids[at]));
+            onLots[at] = register.lot(bids[at]);
+        }
+        return CreditLimit.judge(new Money(standings.fundsCents(key)), new Asks(cents, mws), onLots, deliveries::get).unfunded().stream().map(at -> bids[at]);
     }
 }
