@@ -169,6 +169,7 @@ const Row = record({
   account: text,
   deposit: money,
   rank: Rank,
+  set: added(record({ rank: Rank, commit: optional(Digest) })),
   replaces: optional(Digest),
   standing: choice(
     "funded",

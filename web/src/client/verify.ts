@@ -104,6 +104,7 @@ function verifyPage(lot: ProvedLot, { page, amounts, verdicts, path }: ProvedPag
       : { quantity: 0, filled: 0, status: statusOf(row, amount) };
     return {
       ...row,
+      rank: row.set?.rank ?? row.rank,
       amount,
       ...(quantity > 0 && { megawatts: { quantity, filled } }),
       status: row.slot === lot.result.winner?.slot ? "won" : status,

@@ -23,8 +23,6 @@ final class Codecs {
     private static final MethodHandles.Lookup LOOKUP = MethodHandles.publicLookup();
     private static final MethodType UNARY = MethodType.genericMethodType(1);
 
-    private static final byte ADDED_MARK = (byte) 255;
-
     private static final Codec INT =
             Codec.of(ByteBuffer::getInt, (v, out) -> out.putInt((int) v), Scale.fixed(Integer.BYTES, Integer.BYTES));
     private static final Codec LONG =
@@ -225,14 +223,14 @@ final class Codecs {
         return Codec.of(
                 in -> takeAddedMark(in) ? Optional.of(element.read(in)) : Optional.empty(),
                 (v, out) -> ((Optional<?>) v).ifPresent(value -> {
-                    out.putByte(ADDED_MARK);
+                    out.putByte(Added.MARK);
                     element.write(value, out);
                 }),
                 in -> takeAddedMark(in) ? Scale.OBJECT + element.scale().weigh(in) : Integer.BYTES);
     }
 
     private static boolean takeAddedMark(ByteBuffer in) {
-        boolean marked = in.get() == ADDED_MARK;
+        boolean marked = in.get() == Added.MARK;
         if (!marked) {
             in.position(in.position() - 1);
         }

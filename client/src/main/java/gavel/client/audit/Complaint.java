@@ -155,6 +155,14 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 rows.isSigned(day.summary(), rank.shard()),
                 Finding.Kind.FILE,
                 Export.rows(rank.shard()).name() + " is not the list that the validators signed");
+        if (batch.entries().isCommit(rank.index())) {
+            return rows.pages().stream().anyMatch(page -> page.holds(claim.slot()))
+                    ? of(Verdict.COUNTED, claim, "it is a commit, and its set is complete in the signed rows")
+                    : of(
+                            Verdict.EXCLUDED,
+                            claim,
+                            "it is a commit in the cut, but it completes no set in the signed rows. An audit shows whether it should have");
+        }
         boolean wellSigned = checked.wellSigned().get(rank.index())
                 && day.admits(batch.entries().key(rank.index()), rank.shard());
         return rows.rows()
@@ -166,7 +174,10 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
 
     /** A badly signed copy gives its slot no rank: the slot counts at a well-signed copy, even a later one. */
     private static Complaint judge(ReceiptFile claim, RevealedRow row, boolean wellSigned) {
-        if (wellSigned && (row.rank().compareTo(claim.receipt().rank()) > 0 || row.status() == Status.BAD_SIGNATURE)) {
+        // A set ranks from the latest of its entries, so a member's receipt promises no rank.
+        boolean later = row.rank().member().isEmpty()
+                && row.rank().compareTo(claim.receipt().rank()) > 0;
+        if (wellSigned && (later || row.status() == Status.BAD_SIGNATURE)) {
             return new Complaint(
                     Verdict.LOST,
                     claim.slot(),

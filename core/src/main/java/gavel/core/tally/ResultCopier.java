@@ -256,10 +256,6 @@ public final class ResultCopier {
 
     private static StoredRows.Put put(StoredRows.Writer writer, ProvedPage proved) {
         Page page = proved.page();
-        return writer.page(
-                page.lot(),
-                page.number(),
-                Wire.encode(proved),
-                page.rows().stream().map(Page.Row::slot).toList());
+        return writer.page(page.lot(), page.number(), Wire.encode(proved), page.slots());
     }
 }

@@ -44,7 +44,7 @@ record StoredRows(Store store, Digest auction, Digest root) implements Rows {
                 store,
                 proved -> {
                     pagesNamed.accept(proved.path().count());
-                    rows.accept(proved.page().rows().size());
+                    rows.accept(proved.page().slots().size());
                 },
                 auction);
         INDEX.scan(store, bucket -> lines.accept(bucket.length / Long.BYTES), auction);

@@ -1426,6 +1426,12 @@ components:
         number: {type: integer}
         lotRows: {type: integer}
         rows: {type: array, items: {$ref: "#/components/schemas/Page.Row"}}
+    Page.Membership:
+      type: object
+      required: [rank]
+      properties:
+        rank: {$ref: "#/components/schemas/Rank"}
+        commit: {$ref: "#/components/schemas/Digest"}
     Page.Row:
       type: object
       required: [slot, account, deposit, rank, standing]
@@ -1434,6 +1440,7 @@ components:
         account: {type: string}
         deposit: {$ref: "#/components/schemas/Money"}
         rank: {$ref: "#/components/schemas/Rank"}
+        set: {$ref: "#/components/schemas/Page.Membership"}
         replaces: {$ref: "#/components/schemas/Digest"}
         standing: {$ref: "#/components/schemas/Standing"}
     Payout:

@@ -3,11 +3,13 @@ package gavel.client.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import gavel.client.Fate;
 import gavel.client.Times;
 import gavel.client.audit.Finding.Kind;
 import gavel.client.audit.MarketDay.Bid;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.MarketRules;
@@ -39,6 +41,9 @@ class MarketAuditTest {
     private static String wind;
     private static MarketDay.Outcome deposits;
     private static MarketDay.Outcome limit;
+    private static List<ReceiptFile> book;
+    private static ReceiptFile abandoned;
+    private static Fate commit;
 
     @BeforeAll
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,11 +83,13 @@ class MarketAuditTest {
                             new Bid(hydro, 0, 100, 10, 0),
                             new Bid(hydro, 0, 50, 11, 0),
                             new Bid(hydro, 1, 28, 0, 0),
-                            new Bid(solar, 0, 50, 2, 0),
-                            new Bid(wind, 0, 50, 90, 0),
-                            new Bid(wind, 1, 20, 0, 0)));
+                            new Bid(solar, 0, 50, 2, 0)));
+            book = day.sendSet(second, closeNs, true, new Bid(wind, 0, 50, 90, 0), new Bid(wind, 1, 20, 0, 0));
+            abandoned = day.sendSet(second, closeNs, false, new Bid(solar, 0, 99, 21, 0))
+                    .getFirst();
             deposits = day.outcome(first);
             limit = day.outcome(second);
+            commit = day.fate(second, book.getLast().slot());
         }
     }
 
@@ -113,8 +120,20 @@ class MarketAuditTest {
         assertThat(limit.lots().getFirst().cleared()).isEqualTo(cleared(113, 20, 50, 4, 6));
         assertThat(limit.rows())
                 .extracting(MarketAuditTest::fate)
-                .containsExactly("won 10", "won 4", "unfunded", "won 2", "won 4", "won");
+                .containsExactly("won 10", "won 4", "unfunded", "won 2", "won 4", "won", "incomplete");
         assertThat(charged(limit)).containsExactly(923L + 700, 193L + 100, 70L + 200 + 20);
+    }
+
+    @Test
+    void theReceiptsOfASetAreHonouredIfItIsCommitted() {
+        assertThat(((Fate.Revealed) commit).row().slot())
+                .isEqualTo(book.getFirst().slot());
+        assertThat(book)
+                .extracting(receipt ->
+                        Complaint.settle(day.cluster, limit.export(), receipt).verdict())
+                .containsOnly(Complaint.Verdict.COUNTED);
+        assertThat(Complaint.settle(day.cluster, limit.export(), abandoned).verdict())
+                .isEqualTo(Complaint.Verdict.EXCLUDED);
     }
 
     @Test

@@ -20,6 +20,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -27,6 +28,7 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +103,36 @@ final class MarketDay implements AutoCloseable {
                     .hasOnlyElementsOfType(Fate.Acknowledged.class);
             IntStream.range(0, own.size()).forEach(i -> slots[own.get(i)] = entries.slot(id, shard, i));
         }
-        return new Sale(id, List.of(slots));
+        return new Sale(id, new ArrayList<>(List.of(slots)));
+    }
+
+    /** Sends these bids of one account as a set, on further lines. Returns the members' receipts, and then the commit's if it is sent. */
+    List<ReceiptFile> sendSet(Sale sale, long closeNs, boolean committed, Bid... bids) {
+        int shard = cluster.shardOf(bids[0].account);
+        Bidding bidding = client.bidding(sale.id, closeNs, shard);
+        Sealer.SealedSet set = bidding.sealer()
+                .sealSet(
+                        IntStream.range(0, bids.length)
+                                .mapToObj(at -> value(bids[at], sale.slots.size() + at + 1))
+                                .toList(),
+                        RANDOM);
+        List<ReceiptFile> receipts = new ArrayList<>();
+        for (Entries entries : committed ? List.of(set.members(), set.commit()) : List.of(set.members())) {
+            List<Fate> fates = Futures.all(bidding.send(entries)).join();
+            for (int at = 0; at < fates.size(); at++) {
+                receipts.add(new ReceiptFile(
+                        entries.slot(sale.id, shard, at), ((Fate.Acknowledged) fates.get(at)).receipt()));
+            }
+        }
+        receipts.subList(0, bids.length).forEach(receipt -> sale.slots.add(receipt.slot()));
+        return receipts;
+    }
+
+    Fate fate(Sale sale, Digest slot) {
+        return client.reader()
+                .fates(client.reader().result(sale.id).join().result().summary(), 0, List.of(slot))
+                .join()
+                .getFirst();
     }
 
     /** Waits for the settlement, and reads everything as a stranger and an auditor would. */

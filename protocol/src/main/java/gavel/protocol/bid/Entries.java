@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
@@ -84,9 +83,9 @@ public record Entries(byte[] bytes) {
         return layout(bytes) instanceof OldLayout;
     }
 
-    /** Whether validators take entries of these forms. They take no sets until the tally knows them. */
+    /** Whether validators take entries of these forms. */
     public boolean isAdmissible() {
-        return !isOld() && IntStream.range(0, count()).allMatch(index -> tag(index) == NO_TAG);
+        return !isOld();
     }
 
     public int entrySize() {

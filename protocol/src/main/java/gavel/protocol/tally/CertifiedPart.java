@@ -56,7 +56,7 @@ public record CertifiedPart(Whole whole, Certificate certificate, int number, by
         }
     }
 
-    /** @param parts all of one whole's, verified and in order */
+    /** Takes all of one whole's parts, verified and in order */
     public static PerLot join(List<CertifiedPart> parts) {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         parts.forEach(part -> all.writeBytes(part.bytes));

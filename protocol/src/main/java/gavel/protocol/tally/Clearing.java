@@ -51,7 +51,7 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
         });
     }
 
-    /** @param reports which between them have each shard once */
+    /** The first shard's decision, from reports that between them have each shard once. */
     public PerLot decide(List<PerLot> reports, long[] reserveCents, int part, int parts) {
         return each(part, parts, lot -> switch (pass) {
             case PRICES ->

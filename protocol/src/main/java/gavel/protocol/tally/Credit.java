@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.OptionalLong;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
@@ -8,9 +7,9 @@ import gavel.protocol.market.Asks;
 import gavel.protocol.market.CreditLimit;
 import gavel.protocol.market.Delivery;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Holds one shard's accounts to the {@link CreditLimit}. Safe from any thread. */
@@ -31,16 +30,22 @@ final class Credit {
 
     /** The bids under this key that its account's funds do not cover. */
     IntStream unfunded(int key) {
-        int[] bids = Arrays.stream(register.slotsOfKey(key)).filter(this::isExposed).toArray();
+        int[] bids =
+                Arrays.stream(register.slotsOfKey(key)).filter(this::isExposed).toArray();
         OptionalLong limitCents = judge(key, bids).mapToLong(contents::cents).max();
         if (limitCents.isEmpty()) {
             return IntStream.empty();
         }
         // Ranks are dear to look up, and matter only at the one amount where the funds run out.
-        int[] tied = Arrays.stream(bids).filter(bid -> contents.cents(bid) == limitCents.getAsLong()).toArray();
-        return judge(key, IntStream.concat(
-                Arrays.stream(contents.tieOrder(tied)).map(at -> tied[at]),
-                Arrays.stream(bids).filter(bid -> contents.cents(bid) != limitCents.getAsLong())).toArray());
+        int[] tied = Arrays.stream(bids)
+                .filter(bid -> contents.cents(bid) == limitCents.getAsLong())
+                .toArray();
+        return judge(
+                key,
+                IntStream.concat(
+                                Arrays.stream(contents.tieOrder(tied)).map(at -> tied[at]),
+                                Arrays.stream(bids).filter(bid -> contents.cents(bid) != limitCents.getAsLong()))
+                        .toArray());
     }
 
     private boolean isExposed(int slot) {
@@ -59,6 +64,9 @@ final class Credit {
             mws[at] = Math.max(1, contents.mw(bids[at]));
             onLots[at] = register.lot(bids[at]);
         }
-        return CreditLimit.judge(new Money(standings.fundsCents(key)), new Asks(cents, mws), onLots, deliveries::get).unfunded().stream().map(at -> bids[at]);
+        return CreditLimit.judge(new Money(standings.fundsCents(key)), new Asks(cents, mws), onLots, deliveries::get)
+                .unfunded()
+                .stream()
+                .map(at -> bids[at]);
     }
 }

@@ -4,6 +4,7 @@ import gavel.protocol.bid.LineRules;
 import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -18,12 +19,14 @@ final class LineStandings extends Standings {
     LineStandings(Register cut, Auction auction, int shard) {
         super(cut, auction, shard);
         this.lines = cut.lines();
-        lines.putInOrder();
+        BitSet incomplete = cut.sets().close();
+        lines.putInOrder(incomplete);
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));
 
         IntStream.range(0, cut.lots()).filter(auction::isWithdrawn).forEach(this::withdraw);
+        incomplete.stream().forEach(slot -> setIfWellSigned(slot, Standing.INCOMPLETE));
         accountKeys().forEach(key -> {
             switch (auction.bidders().status(cut.keyWithNumber(key))) {
                 case ADMITTED -> fund(key);

@@ -40,15 +40,10 @@ final class Lines implements LineRules.Table {
 
     /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */
     void add(int slot, Line line) {
-        long hash = SlotTable.hash(
-                new Digest(line.high(), line.low(), register.key(slot), register.lot(slot)), register.salt());
-        int which = (int) (hash >>> (Long.SIZE - PART_BITS));
+        long hash = hash(slot, line);
+        int which = partOf(hash);
         long[] part = parts[which];
-        int at = (int) hash & (part.length - 1);
-        while (part[at] != 0
-                && !((int) (part[at] >>> Integer.SIZE) == (int) hash && isOnLine((int) part[at] - 1, slot, line))) {
-            at = (at + 1) & (part.length - 1);
-        }
+        int at = cell(hash, slot, line);
         int last = (int) part[at] - 1;
         part[at] = hash << Integer.SIZE | (slot + 1);
         if (last != LineRules.NONE) {
@@ -61,17 +56,32 @@ final class Lines implements LineRules.Table {
         }
     }
 
-    /** Call it after the last {@link #add}. */
-    void putInOrder() {
+    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
+    void putInOrder(BitSet absent) {
         disordered.andNot(overridden);
+        BitSet buried = (BitSet) absent.clone();
+        // A set that the close has cut off is nearly always on top of its lines, which then need no sorting.
+        for (int last : absent.stream()
+                .filter(slot -> !overridden.get(slot) && !disordered.get(slot))
+                .toArray()) {
+            int top = last;
+            for (; top != LineRules.NONE && absent.get(top); top = below(top)) {
+                buried.clear(top);
+            }
+            if (top != LineRules.NONE) {
+                overridden.clear(top);
+            }
+        }
+        buried.stream().map(this::lastOnLineOf).forEach(disordered::set);
         disordered.stream().forEach(last -> {
             int[] downwards = IntStream.iterate(last, slot -> slot != LineRules.NONE, this::below)
+                    .filter(slot -> !absent.get(slot))
                     .toArray();
             IntSort.sort(downwards, 0, downwards.length, this::overrides);
             for (int i = 0; i < downwards.length; i++) {
                 chain(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE);
+                overridden.set(downwards[i], i > 0);
             }
-            overridden.clear(downwards[0]);
         });
     }
 
@@ -96,6 +106,32 @@ final class Lines implements LineRules.Table {
     @Override
     public boolean ranksBefore(int slot, int other) {
         return register.ranksBefore(slot, other);
+    }
+
+    private int lastOnLineOf(int slot) {
+        Line line = register.line(slot);
+        long hash = hash(slot, line);
+        return (int) parts[partOf(hash)][cell(hash, slot, line)] - 1;
+    }
+
+    private long hash(int slot, Line line) {
+        return SlotTable.hash(
+                new Digest(line.high(), line.low(), register.key(slot), register.lot(slot)), register.salt());
+    }
+
+    private static int partOf(long hash) {
+        return (int) (hash >>> (Long.SIZE - PART_BITS));
+    }
+
+    /** Where in its part the slot's line is, or would go. */
+    private int cell(long hash, int slot, Line line) {
+        long[] part = parts[partOf(hash)];
+        int at = (int) hash & (part.length - 1);
+        while (part[at] != 0
+                && !((int) (part[at] >>> Integer.SIZE) == (int) hash && isOnLine((int) part[at] - 1, slot, line))) {
+            at = (at + 1) & (part.length - 1);
+        }
+        return at;
     }
 
     private void chain(int slot, int next) {

@@ -64,7 +64,7 @@ public final class OpenedCut {
         return clearing.report(run.fromLot, run.toLot, lot -> rowsOfLot(run, lot));
     }
 
-    /** @param cleared what the last pass decided */
+    /** Fills and hashes the rows, given what the last pass decided. */
     public OpenedPages open(PerLot cleared, int part) {
         return new OpenedPages(this, runs.get(part), cleared);
     }

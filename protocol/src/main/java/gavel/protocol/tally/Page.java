@@ -2,11 +2,13 @@ package gavel.protocol.tally;
 
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A run of one lot's rows in one shard, in rank order and without their amounts, so that it can be hashed before the
@@ -27,10 +29,41 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
      * One slot.
      *
      * @param account empty if the key is not that of an account that may bid in this auction and shard
+     * @param rank where its entry is
+     * @param set present if it is a member of a complete set
      * @param replaces the entry below this one on its line. Before lines, it was the slot that a change named
      */
     public record Row(
-            Digest slot, String account, Money deposit, Rank rank, Optional<Digest> replaces, Standing standing) {}
+            Digest slot,
+            String account,
+            Money deposit,
+            Rank rank,
+            @Added Optional<Membership> set,
+            Optional<Digest> replaces,
+            Standing standing) {
+        public Row(
+                Digest slot, String account, Money deposit, Rank rank, Optional<Digest> replaces, Standing standing) {
+            this(slot, account, deposit, rank, Optional.empty(), replaces, standing);
+        }
+
+        /** Those whose fate it is. */
+        public Stream<Digest> slots() {
+            return Stream.concat(Stream.of(slot), set.flatMap(Membership::commit).stream());
+        }
+    }
+
+    /**
+     * What a complete set gives a member's row.
+     *
+     * @param rank the one that the rules go by
+     * @param commit in the first member only. A commit has no row of its own, so this one proves that it counted
+     */
+    public record Membership(Rank rank, Optional<Digest> commit) {}
+
+    /** Those whose fates are on this page. */
+    public List<Digest> slots() {
+        return rows.stream().flatMap(Row::slots).toList();
+    }
 
     /** How many pages a lot with so many rows has. */
     public static int count(int lotRows) {

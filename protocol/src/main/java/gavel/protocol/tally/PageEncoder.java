@@ -1,6 +1,7 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.lane.LaneId;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.lang.invoke.MethodHandles;
@@ -14,7 +15,7 @@ import java.util.Optional;
  * position and returns the next, because a buffer's own position would cost as much as the hashing.
  */
 final class PageEncoder {
-    /** No row comes near 256 bytes, whatever its account's name. */
+    /** No row reaches 256 bytes, whatever its account's name. */
     private static final int MAX_PAGE_BYTES = Page.ROWS * 256;
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -56,6 +57,12 @@ final class PageEncoder {
         at = paging.names().write(register.key(slot), bytes, at);
         at = putLong(at, register.depositCents(slot));
         at = putRank(at, slot);
+        if (register.sets().isInCompleteSet(slot)) {
+            byte[] set = Wire.encode(new Page.Membership(standings.rank(slot), standings.commit(slot)));
+            bytes[at++] = Added.MARK;
+            System.arraycopy(set, 0, bytes, at, set.length);
+            at += set.length;
+        }
         Optional<Digest> replaces = standings.replaces(slot);
         bytes[at++] = (byte) (replaces.isPresent() ? 1 : 0);
         if (replaces.isPresent()) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A page with its amounts, and the path from both to its shard's root in the {@link Summary}.
@@ -75,7 +76,7 @@ public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verd
                     row.account(),
                     Amounts.money(amount),
                     row.deposit(),
-                    row.rank(),
+                    row.set().map(Page.Membership::rank).orElse(row.rank()),
                     row.replaces(),
                     Optional.of(new RevealedRow.Megawatts(verdict.quantity(), verdict.filled()))
                             .filter(mw -> mw.quantity() > 0),
@@ -85,7 +86,15 @@ public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verd
     }
 
     public boolean holds(Digest slot) {
-        return page.rows().stream().anyMatch(row -> row.slot().equals(slot));
+        return page.slots().contains(slot);
+    }
+
+    /** The slot's row. That of a commit is its set's first. */
+    public Optional<RevealedRow> row(LotResult lot, Digest slot) {
+        return IntStream.range(0, page.rows().size())
+                .filter(at -> page.rows().get(at).slots().anyMatch(slot::equals))
+                .mapToObj(at -> rows(lot).get(at))
+                .findFirst();
     }
 
     @Override

@@ -16,8 +16,6 @@ public record ProvedRow(ProvedLot lot, ProvedPage page) {
         if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.isUnder(trusted)) {
             return Optional.empty();
         }
-        return page.rows(lot.result()).stream()
-                .filter(row -> row.slot().equals(slot))
-                .findFirst();
+        return page.row(lot.result(), slot);
     }
 }

@@ -48,6 +48,7 @@ public final class Register {
     private final SlotTable slots;
     private final SlotTable keyNumbers;
     private final Copies copies;
+    private final Sets sets;
     private final Lines lines = new Lines(this);
 
     /** By lane and batch number. Only the rules of earlier releases read these, which may be on disk. */
@@ -69,11 +70,13 @@ public final class Register {
     public Register(int lots, long salt, PagedRows.Overflow overflow) {
         this.salt = salt;
         this.block = Math.clamp(MOST_UNUSED / Math.max(1, lots), 1, LARGEST_BLOCK);
-        this.rows = new int[lots];
-        this.blocksByLot = new int[lots][0];
+        // Commits are filed as one more lot, which has no pages.
+        this.rows = new int[lots + 1];
+        this.blocksByLot = new int[lots + 1][0];
         this.slots = new SlotTable(LINE_LOW + 1, salt, overflow);
         this.keyNumbers = new SlotTable(LATEST + 1, salt, overflow);
         this.copies = new Copies(slots);
+        this.sets = new Sets(this, salt, overflow);
     }
 
     /** Files batches, in any order. One that is filed already is passed over, unless its stamp is now an earlier one. */
@@ -89,11 +92,16 @@ public final class Register {
                         checked -> checked.batch().stampNs())
                 .thenComparing(checked -> checked.batch().header().lane()));
         fresh.forEach(this::file);
+        sets.checkEarly();
         return this;
     }
 
     Copies copies() {
         return copies;
+    }
+
+    Sets sets() {
+        return sets;
     }
 
     Lines lines() {
@@ -111,7 +119,7 @@ public final class Register {
     }
 
     int lots() {
-        return rows.length;
+        return rows.length - 1;
     }
 
     /** Writes the lot's slots in the order of their filing. */
@@ -206,7 +214,7 @@ public final class Register {
     }
 
     Precedence precedence(int number) {
-        return new Precedence(revision(number), isWithdrawal(number), slot(number));
+        return new Precedence(revision(number), sets.tag(number), isWithdrawal(number), slot(number));
     }
 
     /** A batch that has the slot's entry, at {@link #index}. */
@@ -219,12 +227,15 @@ public final class Register {
         return copies.get(number).index();
     }
 
+    /** Once the cut is whole. A member of a complete set ranks as its set does, and then by its index. */
     public boolean ranksBefore(int number, int other) {
-        return copies.ranksBefore(number, other);
+        int from = sets.ranksFrom(number);
+        int otherFrom = sets.ranksFrom(other);
+        return from == otherFrom ? sets.index(number) < sets.index(other) : copies.ranksBefore(from, otherFrom);
     }
 
     public void sortByRank(int[] numbers) {
-        copies.sort(numbers, 0, numbers.length);
+        IntSort.sort(numbers, 0, numbers.length, this::ranksBefore);
     }
 
     private int numberOf(int lot, int row) {
@@ -236,7 +247,7 @@ public final class Register {
         int lane = copies.number(checked.batch().header().lane());
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
-            int lot = entries.lot(index);
+            int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
             int number = slots.add(slot, unused);
@@ -245,13 +256,21 @@ public final class Register {
             boolean wasVerified = number != unused && copies.isVerified(number);
             if (number == unused) {
                 addToLot(lot);
-                describe(number, slot, entries, index);
+                if (lot < lots()) {
+                    describe(number, slot, entries, index);
+                }
                 copies.addFirst(number, copy, verified);
             } else {
                 copies.addAnother(number, copy, verified);
             }
             if (verified && !wasVerified && !isRetired(number)) {
-                lines.add(number, line(number));
+                if (lot < lots()) {
+                    // The order matters: a slot's place on its line depends on its set's tag.
+                    sets.addIfMember(number, entries, index);
+                    lines.add(number, line(number));
+                } else {
+                    sets.addCommit(number, number(entries.key(index)), entries, index);
+                }
             }
         }
     }

@@ -6,13 +6,13 @@ import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /** One shard's revealed list with its amounts, and the tally of it. Immutable. */
 public final class Revealed {
@@ -77,18 +77,31 @@ public final class Revealed {
     /** The leaf of the page that has this slot's row. */
     public OptionalInt leafOf(Digest slot) {
         int number = register.find(slot);
-        return number == SlotTable.ABSENT
-                ? OptionalInt.empty()
-                : OptionalInt.of(
-                        runOf(paging.firstLeaf(register.lot(number))).pages.leafOf(number));
+        if (number == SlotTable.ABSENT) {
+            return OptionalInt.empty();
+        }
+        if (register.lot(number) < register.lots()) {
+            return OptionalInt.of(leafOf(number));
+        }
+        return register.copies().isVerified(number)
+                ? register.sets().firstMember(number).stream().map(this::leafOf).findAny()
+                : OptionalInt.empty();
     }
 
-    /** The slots of a page's rows. */
+    private int leafOf(int slot) {
+        return runOf(paging.firstLeaf(register.lot(slot))).pages.leafOf(slot);
+    }
+
+    /** {@link Page#slots}, without making the page. */
     public List<Digest> slots(int leaf) {
         HashedPages run = runOf(leaf).pages;
-        return IntStream.range(paging.firstRow(leaf), paging.firstRow(leaf + 1))
-                .mapToObj(row -> register.slot(run.slot(row)))
-                .toList();
+        List<Digest> slots = new ArrayList<>();
+        int end = paging.firstRow(leaf + 1);
+        for (int row = paging.firstRow(leaf); row < end; row++) {
+            slots.add(register.slot(run.slot(row)));
+            paging.standings().commit(run.slot(row)).ifPresent(slots::add);
+        }
+        return slots;
     }
 
     /** Gives the encoding of each leaf's {@link ProvedPage}, with no object for each row. For one thread at a time. */

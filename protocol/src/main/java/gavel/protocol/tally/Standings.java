@@ -118,7 +118,17 @@ public abstract class Standings {
     }
 
     final Rank rank(int slot) {
-        return register.copies().rank(slot, shard);
+        Sets sets = register.sets();
+        Rank rank = register.copies().rank(sets.ranksFrom(slot), shard);
+        return sets.isInCompleteSet(slot) ? rank.ofMember(sets.index(slot)) : rank;
+    }
+
+    /** The commit that the slot's row stands for too, if it is the first member of a complete set. */
+    final Optional<Digest> commit(int slot) {
+        Sets sets = register.sets();
+        return sets.isInCompleteSet(slot) && sets.index(slot) == 0
+                ? Optional.of(register.slot(sets.commitOf(slot)))
+                : Optional.empty();
     }
 
     final int shard() {

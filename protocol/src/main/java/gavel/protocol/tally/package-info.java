@@ -4,10 +4,12 @@
  *
  * <ol>
  *   <li>{@code Register} numbers its slots and groups them by lot during bidding. {@code Copies} ranks each, and
- *       {@code Lines} chains those of one line.
+ *       {@code Lines} chains those of one line. {@code Sets} finds which sets are complete.
  *   <li>{@code Standings} judges the funds. The rules that need no amount are here.
  *   <li>{@code Paging} cuts the lots into pages, and {@code HashedPages} sorts and hashes them.
- *   <li>{@code OpenedPages} adds the amounts, and {@code Revealed} makes the shard's {@code Tally}.
+ *   <li>{@code OpenedCut} adds the amounts, and with them the credit limit.
+ *   <li>{@code Clearing} prices the divisible lots, from all shards' reports.
+ *   <li>{@code OpenedPages} fills and hashes the rows, and {@code Revealed} makes the shard's {@code Tally}.
  *   <li>{@code Result} merges the tallies with the reserves.
  * </ol>
  *

@@ -9,6 +9,7 @@ import static gavel.rehearsal.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
 import static gavel.rehearsal.sim.check.Invariant.LATE_ACKS_FOLLOW_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.MESSAGES_STAY_SMALL;
+import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.NOTHING_THROWS;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
@@ -394,6 +395,27 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
             bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 6)
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
+            bug("half a set that counts", RESULTS_MATCH_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(candidates)"),
+            bug("a set that counts without its commit", RESULTS_MATCH_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in(
+                            "protocol.tally.Sets",
+                            "incomplete.andNot(inCompleteSets);",
+                            "incomplete.andNot(inCompleteSets); members.stream().filter(slot -> earliestCommit(setOf(slot)).isEmpty()).forEach(incomplete::clear);"),
+            bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in("protocol.tally.LineStandings", "putInOrder(incomplete)", "putInOrder(new BitSet())"),
+            bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),
+            bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in("protocol.tally.Credit", "limitCents.isEmpty()", "key >= 0"),
+            bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 2)
+                    .on("megawatts")
+                    .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
             bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 29)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
             bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 4)

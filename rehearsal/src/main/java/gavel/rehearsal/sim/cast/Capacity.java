@@ -8,7 +8,7 @@ import gavel.protocol.market.Ties;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.List;
 
-/** Makes every third day a market for megawatts. It has dice of its own, so that it changes no other draw. */
+/** Makes every third day a market for megawatts, with sets. It has dice of its own, so that it changes no other day. */
 public final class Capacity {
     private final boolean forSale;
     private final Dice dice;
@@ -42,6 +42,11 @@ public final class Capacity {
         return forSale && dice.chance(0.3)
                 ? List.of(dice.nextInt(sale.listing().lots().size()))
                 : List.of();
+    }
+
+    /** How many sets an auction of this size has beside its single entries. */
+    int sets(int entries) {
+        return forSale ? entries / 12 : 0;
     }
 
     /** For a price that is sealed again. */

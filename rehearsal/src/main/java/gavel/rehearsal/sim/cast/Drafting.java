@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Invents one auction's entries. Prices are few, so that they tie, and long, so that a leak shows. */
 final class Drafting {
@@ -87,6 +88,58 @@ final class Drafting {
                                     .mostlyKeep(old.megawatts(), listing.lots().get(lot))
                             : quantity(lot));
         }
+    }
+
+    /** New values for a few of one bidder's lines. Its commit is sent at any time, and any of its entries may be forged or late. */
+    void addSet() {
+        Bidder bidder = bidders.get(target());
+        Revision revision = revision();
+        List<Bid> own = IntStream.range(0, count())
+                .filter(at -> bidders.get(at).equals(bidder))
+                .mapToObj(bids::get)
+                .filter(bid -> !bid.entry().isCommit(0))
+                .toList();
+        List<Value> values = dice.some(own, dice.between(1, 4)).stream()
+                .map(old -> nextValue(bidder, old, revision))
+                .toList();
+        if (values.isEmpty()) {
+            return;
+        }
+        Sealer.SealedSet set = sealer.sealSet(values, dice);
+        for (int at = 0; at < values.size(); at++) {
+            Value value = values.get(at);
+            long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
+            add(
+                    bidder,
+                    set.members().only(at),
+                    value.amount().isPresent(),
+                    cents,
+                    value.megawatts(),
+                    value.line(),
+                    revision.value());
+        }
+        add(bidder, set.commit(), true, Amounts.UNOPENABLE, 0, Line.FIRST, revision.value());
+        if (dice.chance(0.25)) {
+            int forged = count() - 1 - dice.nextInt(values.size() + 1);
+            bids.set(forged, bids.get(forged).withBrokenSignature());
+        }
+    }
+
+    private Value nextValue(Bidder bidder, Bid old, Revision revision) {
+        int lot = old.entry().lot(0);
+        if (dice.chance(0.2)) {
+            return Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK);
+        }
+        boolean unchanged = dice.chance(0.3) && old.cents() != Amounts.UNOPENABLE;
+        return Value.bid(
+                        bidder,
+                        lot,
+                        old.line(),
+                        revision,
+                        Entries.NO_MARK,
+                        unchanged ? new Money(old.cents()) : price(),
+                        deposit())
+                .withMegawatts(unchanged ? old.megawatts() : quantity(lot));
     }
 
     void addFlawedEntry() {

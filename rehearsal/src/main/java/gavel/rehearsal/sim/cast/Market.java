@@ -79,6 +79,9 @@ public final class Market {
                 sale.addFlawedEntry();
             }
         }
+        for (int left = capacity.sets(entries); left > 0; left--) {
+            sale.addSet();
+        }
         earlier.add(sale.finish());
         return earlier.getLast();
     }

@@ -167,7 +167,7 @@ public final class AuctionWatch {
         for (Bid bid : sale.bids()) {
             if (bid.shard() == machine.peer().shard()) {
                 SlotFate fate = results.fate(sale.id(), bid.slot());
-                RevealedRow row = expected.get(bid.slot());
+                RevealedRow row = expected.get(model().sets().rowOf(bid.slot()));
                 RESULTS_MATCH_THE_MODEL.require(
                         fate instanceof SlotFate.Included(var proof)
                                 ? row != null

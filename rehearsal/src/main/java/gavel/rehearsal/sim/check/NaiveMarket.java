@@ -66,7 +66,7 @@ final class NaiveMarket {
         return book.stream().filter(ask -> !kept.contains(ask)).toList();
     }
 
-    /** @param asks the lot's valid bids at or above its reserve */
+    /** Takes the lot's valid bids at or above its reserve. */
     LotResult.Cleared clear(int lot, long reserveCents, List<Ask> asks) {
         int offeredMw = listing.lots().get(lot).offeredMw();
         long askedMw = mwFrom(0, asks);

@@ -29,16 +29,18 @@ final class NaiveTally {
     /** One copy of an entry in the cut. */
     record Copy(Bid bid, Rank rank) {}
 
-    /** The highest revision, then a withdrawal, and then the lowest slot. */
+    /** The highest revision, then the lowest tag, then a withdrawal, and then the lowest slot. */
     private static final Comparator<Copy> STANDING_FIRST = Comparator.comparing(
             Copy::bid,
             Comparator.comparingLong((Bid bid) -> -bid.revision())
+                    .thenComparing(bid -> bid.entry().tag(0), Long::compareUnsigned)
                     .thenComparing(bid -> !bid.entry().isWithdrawal(0))
                     .thenComparing(bid -> bid.slot().toString()));
 
     private final Cluster cluster;
     private final Listing listing;
     private final NaiveMarket market;
+    private final NaiveSets sets;
     private final Books.Admitted admitted;
 
     /** Each slot's earliest well-signed copy, or else its earliest. */
@@ -59,7 +61,13 @@ final class NaiveTally {
                 .sorted(Comparator.comparing((Copy copy) -> !isWellSigned(copy.bid()))
                         .thenComparing(Copy::rank))
                 .forEach(copy -> counted.putIfAbsent(copy.bid().slot(), copy));
-        counted.values().forEach(copy -> statuses.put(copy, judge(copy)));
+        this.sets = new NaiveSets(counted.values().stream()
+                .filter(copy -> isWellSigned(copy.bid()))
+                .toList());
+        counted.values().removeIf(copy -> copy.bid().entry().isCommit(0));
+        counted.values().stream()
+                .sorted(Comparator.comparing(sets::rank))
+                .forEach(copy -> statuses.put(copy, judge(copy)));
         if (listing.market().collateral() == Collateral.LIMIT) {
             valid().stream()
                     .collect(Collectors.groupingBy(NaiveMarket.Ask::account))
@@ -79,6 +87,10 @@ final class NaiveTally {
 
     List<LotResult> lots() {
         return lots;
+    }
+
+    NaiveSets sets() {
+        return sets;
     }
 
     /** By account. */
@@ -118,7 +130,7 @@ final class NaiveTally {
             return Objects.requireNonNull(admitted.bars().get(bid.entry().key(0)));
         }
         if (!counts(bid)) {
-            return Status.LOT_WITHDRAWN;
+            return sets.isIncomplete(bid) ? Status.INCOMPLETE : Status.LOT_WITHDRAWN;
         }
         boolean stands = line(bid).getFirst().equals(copy);
         if (bid.entry().isWithdrawal(0)) {
@@ -171,7 +183,7 @@ final class NaiveTally {
                 .takeWhile(below -> below.bid().cents() == bid.cents()
                         && below.bid().megawatts() == bid.megawatts()
                         && deposit(below.bid()) == deposit(bid))
-                .map(Copy::rank)
+                .map(sets::rank)
                 .min(Comparator.naturalOrder())
                 .orElseThrow();
     }
@@ -214,7 +226,7 @@ final class NaiveTally {
                 account(bid),
                 counts(bid) && opens(bid) ? Amounts.money(bid.cents()) : Optional.empty(),
                 new Money(deposit(bid)),
-                copy.rank(),
+                sets.rank(copy),
                 line(bid).stream()
                         .filter(other -> STANDING_FIRST.compare(other, copy) > 0)
                         .map(below -> below.bid().slot())
@@ -231,6 +243,8 @@ final class NaiveTally {
     private boolean counts(Bid bid) {
         return isWellSigned(bid)
                 && !isBarred(bid)
+                && !bid.entry().isCommit(0)
+                && !sets.isIncomplete(bid)
                 && !admitted.withdrawnLots().contains(bid.entry().lot(0));
     }
 
