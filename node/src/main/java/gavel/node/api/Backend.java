@@ -77,8 +77,8 @@ final class Backend implements AutoCloseable {
     }
 
     /** A thread of its own, for a route that keeps state there. */
-    FairQueue queueForOneThread(String name, long mostWeight) {
-        return readers(name, 1, 0, mostWeight);
+    Executor oneThread(String name) {
+        return pool(name, 1, 0);
     }
 
     /** A thread of its own that yields the processor, for arithmetic that anyone can ask for. */
@@ -185,10 +185,10 @@ final class Backend implements AutoCloseable {
     }
 
     private FairQueue readers(String name, int threads, int niceness) {
-        return readers(name, threads, niceness, HttpsServer.MOST_WAITING_READS);
+        return new FairQueue(pool(name, threads, niceness), threads, TURN, HttpsServer.MOST_WAITING_READS);
     }
 
-    private FairQueue readers(String name, int threads, int niceness, long mostWeight) {
+    private Executor pool(String name, int threads, int niceness) {
         ThreadFactory named = Thread.ofPlatform().name(name, 1).daemon().factory();
         ThreadFactory nice = work -> named.newThread(() -> {
             Niceness.raise(niceness);
@@ -206,6 +206,6 @@ final class Backend implements AutoCloseable {
         // A thread inherits the niceness of the one that starts it.
         pool.prestartAllCoreThreads();
         pools.add(pool);
-        return new FairQueue(pool, threads, TURN, mostWeight);
+        return pool;
     }
 }

@@ -1,5 +1,8 @@
 package gavel.node.api;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.Executor;
+import java.time.Duration;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Rests;
 import java.util.concurrent.locks.LockSupport;
@@ -7,13 +10,25 @@ import java.util.function.Supplier;
 
 /** A thread for accounts' questions. It gives way to bids, and no account gets more than a share of what is left. */
 final class ReadingThread {
+    /** The thread has nothing else to do, so its turns can be long. */
+    private static final Duration TURN = Duration.ofMillis(200);
+
+    private static final long LONGEST_GATHERING_NS = Duration.ofMillis(10).toNanos();
+
     private final FairQueue queue;
     private final Rests rests;
     private final TimeShares shares = new TimeShares(System::nanoTime);
 
     ReadingThread(Backend backend, String name, int waitingBytes) {
-        this.queue = backend.queueForOneThread(name, waitingBytes);
-        this.rests = new Rests(backend.validator()::receiptsTakeNs);
+        LongSupplier receiptsTakeNs = backend.validator()::receiptsTakeNs;
+        Executor thread = backend.oneThread(name);
+        Executor afterGathering = turn -> thread.execute(() -> {
+            // Waking this thread, the core's and the bids' loop costs more than an answer, so in a rush questions share that.
+            LockSupport.parkNanos(Math.min(receiptsTakeNs.getAsLong() / 10, LONGEST_GATHERING_NS));
+            turn.run();
+        });
+        this.queue = new FairQueue(afterGathering, 1, TURN, waitingBytes);
+        this.rests = new Rests(receiptsTakeNs);
     }
 
     /** Runs {@code step} on the thread in its connection's turn, or refuses the request at once if too much is waiting. */
