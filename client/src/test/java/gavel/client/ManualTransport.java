@@ -46,6 +46,12 @@ final class ManualTransport implements Transport, Errands {
 
     final List<Listener> kept = new ArrayList<>();
 
+    int dials;
+    int hangUps;
+
+    /** Whether validators are too busy for handshakes and pings. */
+    boolean swamped;
+
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random;
@@ -118,16 +124,23 @@ final class ManualTransport implements Transport, Errands {
 
     @Override
     public void dial(int validator) {
-        var _ = after(4 * ONE_WAY_NS, () -> routes.onOpened(validator));
+        dials++;
+        if (!swamped) {
+            var _ = after(4 * ONE_WAY_NS, () -> routes.onOpened(validator));
+        }
     }
 
     @Override
     public void ping(int validator) {
-        var _ = after(2 * ONE_WAY_NS, () -> routes.onPong(validator));
+        if (!swamped) {
+            var _ = after(2 * ONE_WAY_NS, () -> routes.onPong(validator));
+        }
     }
 
     @Override
-    public void hangUp(int validator) {}
+    public void hangUp(int validator) {
+        hangUps++;
+    }
 
     @Override
     public Digest auction() {

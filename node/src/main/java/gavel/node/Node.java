@@ -89,6 +89,7 @@ public final class Node implements AutoCloseable {
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
+            server.restWhile(validator::receiptsTakeNs);
             this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);

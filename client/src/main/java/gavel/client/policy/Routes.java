@@ -38,12 +38,16 @@ public final class Routes {
 
     private long roundTripNs = FIRST_ROUND_TRIP_NS;
 
+    /** Until then a slow receipt shows that the connections work, and that the whole cluster may be short of time. */
+    private long slowUntilNs;
+
     /** Bounded by the requests in flight. */
     private List<Runnable> listeners = new ArrayList<>(0);
 
     public Routes(Cluster cluster, Transport transport) {
         this.cluster = cluster;
         this.transport = transport;
+        this.slowUntilNs = transport.monotonicNs();
         this.backlog = new Backlog(transport);
         this.window = new Window(cluster.size());
         this.routes =
@@ -188,6 +192,11 @@ public final class Routes {
         return silent == 0 || (silent <= expendable() && silent < count(Route::isLinked));
     }
 
+    /** Whether receipts do come, but slowly. A new connection would be no quicker, and would keep a newcomer waiting. */
+    boolean isServedSlowly() {
+        return slowUntilNs - transport.monotonicNs() > 0 && count(Route::isOpen) > 0;
+    }
+
     /** Notes a request, and returns how much longer than usual its answer may take. */
     long carry(Route route, int entries) {
         long nowNs = transport.monotonicNs();
@@ -222,6 +231,8 @@ public final class Routes {
         boolean late = waitNs > receipt.calmNs(roundTripNs);
         if (late) {
             route.blame(Grade.SLOW, transport.monotonicNs());
+            long forNs = Math.max(slowUntilNs - transport.monotonicNs(), Math.min(3 * waitNs, Patience.MEMORY_NS));
+            slowUntilNs = transport.monotonicNs() + forNs;
         }
         if (late || !wasCopy) {
             receipt.took(waitNs, transport.monotonicNs());
@@ -239,7 +250,7 @@ public final class Routes {
     /**
      * Looks for a live validator outside {@code except}. All of a client's bids share the pings, and one handshake at a
      * time. It dials only once no connection is left to hope for, as when a NAT has forgotten them.
-     * If it has one to everyone, it replaces the least used.
+     * If it has one to everyone, it replaces the least used, but keeps enough to have an honest validator among them.
      */
     void seekLife(ValidatorSet except) {
         long nowNs = transport.monotonicNs();
@@ -248,8 +259,10 @@ public final class Routes {
                 ping(route);
             }
         }
-        if (count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
-            if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0) {
+        if (!isServedSlowly()
+                && count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
+            if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0
+                    && count(Route::isOpen) > expendable() + 1) {
                 best(except, Route::isOpen).ifPresent(route -> hangUp(route, Grade.GOOD));
             }
             best(except, route -> !route.isLinked()).ifPresent(route -> use(route.validator));

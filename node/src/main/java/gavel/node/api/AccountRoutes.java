@@ -100,7 +100,7 @@ final class AccountRoutes {
                 .orElseThrow(() -> new Problem(Problem.Kind.UNAUTHORIZED, "there is no Authorization header"));
         Pass pass = Request.parse("the Authorization header", () -> Pass.parse(header));
         Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
-        backend.slowly(request, () -> {
+        backend.checkSignature(request, () -> {
             if (!pass.verify(backend.cluster())) {
                 throw new Problem(Problem.Kind.UNAUTHORIZED, "the pass is not signed for this cluster");
             }

@@ -43,6 +43,7 @@ final class Backend implements AutoCloseable {
     private final FairQueue slow = readers("api-slow-", 2, NICENESS);
     private final FairQueue bulk = readers("api-bulk-", 2, NICENESS);
     private final FairQueue strangersBulk = readers("api-strangers-", 2, NICENESS);
+    private final ReadingThread signatures;
     private final BooleanSupplier closeIsNear;
     private volatile boolean recovered;
 
@@ -51,6 +52,7 @@ final class Backend implements AutoCloseable {
         this.validator = validator;
         this.coreThread = coreThread;
         this.core = queueForCore(TURN, HttpsServer.MOST_WAITING_READS);
+        this.signatures = readingThread("api-signatures-", HttpsServer.MOST_WAITING_READS);
     }
 
     Validator validator() {
@@ -77,8 +79,8 @@ final class Backend implements AutoCloseable {
     }
 
     /** A thread of its own, for a route that keeps state there. */
-    Executor oneThread(String name) {
-        return pool(name, 1, 0);
+    ReadingThread readingThread(String name, long mostWeight) {
+        return new ReadingThread(pool(name, 1, 0), validator::receiptsTakeNs, mostWeight);
     }
 
     /** A thread of its own that yields the processor, for arithmetic that anyone can ask for. */
@@ -131,9 +133,9 @@ final class Backend implements AutoCloseable {
         onReader(slow, request, step);
     }
 
-    /** The same for arithmetic that needs nothing from the store. */
-    void evenInRecovery(Request request, Runnable step) {
-        run(slow, request, step);
+    /** For the check of a proof or a pass, which a newcomer's first bid waits for. It works during recovery too. */
+    void checkSignature(Request request, Runnable step) {
+        signatures.run(request, 1, step);
     }
 
     /** For a large read of an auction's bids, shares or rows. */

@@ -21,7 +21,7 @@ final class ConnectionRoutes {
     void prove(Request request) {
         bodies.read(request, body -> {
             AccountProof proof = Request.parse("the proof", () -> Wire.decode(AccountProof.class, body));
-            backend.evenInRecovery(request, () -> {
+            backend.checkSignature(request, () -> {
                 if (!proof.verify(backend.cluster(), backend.validator().self().validator(), challengeOf(request))) {
                     throw new Problem(Problem.Kind.FORBIDDEN, "the proof is not signed for this connection");
                 }

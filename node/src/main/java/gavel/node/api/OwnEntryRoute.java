@@ -62,9 +62,9 @@ final class OwnEntryRoute {
         this.backend = backend;
         this.self = backend.validator().self();
         this.core = backend.queueForCore(Backend.TURN, WAITING_BYTES);
-        this.liveThread = new ReadingThread(backend, "api-own-entries-", WAITING_BYTES);
+        this.liveThread = backend.readingThread("api-own-entries-", WAITING_BYTES);
         this.askers = new CheckedAskers((auction, question) -> question.verify(backend.cluster(), auction));
-        this.endedThread = new ReadingThread(backend, "api-past-entries-", WAITING_BYTES);
+        this.endedThread = backend.readingThread("api-past-entries-", WAITING_BYTES);
         this.ended = new EndedIndexes(backend);
     }
 

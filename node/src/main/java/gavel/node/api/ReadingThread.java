@@ -1,14 +1,14 @@
 package gavel.node.api;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.Executor;
-import java.time.Duration;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Rests;
+import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** A thread for accounts' questions. It gives way to bids, and no account gets more than a share of what is left. */
+/** A thread for what a trader asks before it bids. It gives way to bids, and no account gets more than a share of what is left. */
 final class ReadingThread {
     /** The thread has nothing else to do, so its turns can be long. */
     private static final Duration TURN = Duration.ofMillis(200);
@@ -19,21 +19,20 @@ final class ReadingThread {
     private final Rests rests;
     private final TimeShares shares = new TimeShares(System::nanoTime);
 
-    ReadingThread(Backend backend, String name, int waitingBytes) {
-        LongSupplier receiptsTakeNs = backend.validator()::receiptsTakeNs;
-        Executor thread = backend.oneThread(name);
+    ReadingThread(Executor thread, LongSupplier receiptsTakeNs, long mostWeight) {
         Executor afterGathering = turn -> thread.execute(() -> {
-            // Waking this thread, the core's and the bids' loop costs more than an answer, so in a rush questions share that.
+            // Waking this thread, the core's and the bids' loop costs more than an answer, so in a rush questions share
+            // that.
             LockSupport.parkNanos(Math.min(receiptsTakeNs.getAsLong() / 10, LONGEST_GATHERING_NS));
             turn.run();
         });
-        this.queue = new FairQueue(afterGathering, 1, TURN, waitingBytes);
+        this.queue = new FairQueue(afterGathering, 1, TURN, mostWeight);
         this.rests = new Rests(receiptsTakeNs);
     }
 
     /** Runs {@code step} on the thread in its connection's turn, or refuses the request at once if too much is waiting. */
-    void run(Request request, int bytes, Runnable step) {
-        request.on(queue, bytes, () -> {
+    void run(Request request, int weight, Runnable step) {
+        request.on(queue, weight, () -> {
             request.survive(step);
             rest();
         });

@@ -28,9 +28,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
- * Lets clients in. One thread of low priority accepts their connections and shakes hands with them, each address in
+ * Lets clients in. One thread that gives way to bids accepts their connections and shakes hands with them, each address in
  * rotation, so a storm of handshakes delays other handshakes and not the clients who are already in. A connection has a
  * place in the {@link ConnectionTable} from the moment that it is accepted. After TLS, Vert.x gets it if it speaks HTTP.
  */
@@ -38,11 +39,11 @@ final class ConnectionAcceptor implements AutoCloseable {
     private static final Duration TURN = Duration.ofNanos(500_000);
     private static final int MOST_REPLIES_PER_WRITE = 64;
 
-    /** The same as share work, so that neither can starve the other. */
-    private static final int NICENESS = 10;
+    /** The same as the opening after a close. With 10, a newcomer could not get in while the cores were full. */
+    private static final int NICENESS = 3;
 
     /**
-     * It also counts the wait for this thread, which on busy cores has a thirtieth of one. Handshakes that begin together
+     * It also counts the wait for this thread, which on busy cores has an eighth of one at most. Handshakes that begin together
      * take their steps together, so a limit that a crowd outlasts fails nearly all of them, after their work is done.
      */
     private static final Duration LONGEST_HANDSHAKE = Duration.ofMinutes(2);
@@ -69,6 +70,8 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** Vert.x cannot move a connection that becomes known, so strangers take turns on its threads too. */
     private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
 
+    private volatile LongSupplier receiptsTakeNs = () -> 0;
+
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
     ConnectionAcceptor(Site site, HttpsServer.Bounds bounds, Quota heldBytes, Function<Caller, ChannelHandler> framed) {
         this.table = new ConnectionTable<>(bounds.connections(), Caller::address);
@@ -94,7 +97,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
-        var turns = StrangerGate.Turns.on(loop);
+        var turns = StrangerGate.Turns.on(loop, new HandshakeTurns(loop, () -> receiptsTakeNs.getAsLong()));
         loop.execute(() -> Niceness.raise(NICENESS));
         return new ChannelInboundHandlerAdapter() {
             @Override
@@ -115,6 +118,10 @@ final class ConnectionAcceptor implements AutoCloseable {
                 enter(caller);
             }
         };
+    }
+
+    void restWhile(LongSupplier receiptsTakeNs) {
+        this.receiptsTakeNs = receiptsTakeNs;
     }
 
     void resize(HttpsServer.Bounds bounds) {

@@ -150,6 +150,11 @@ public final class HttpsServer implements AutoCloseable {
                         takenBytes.getAsLong(), Runtime.getRuntime().maxMemory())));
     }
 
+    /** From now on handshakes take {@link Rests} while receipts are slow. {@code receiptsTakeNs} is for any thread. */
+    public void restWhile(LongSupplier receiptsTakeNs) {
+        acceptor.restWhile(receiptsTakeNs);
+    }
+
     void resize(Bounds bounds) {
         acceptor.resize(bounds);
         unfinished.resize(bounds.unfinished());

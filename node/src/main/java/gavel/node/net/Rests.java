@@ -25,7 +25,7 @@ public final class Rests {
     private long restedAtNs;
 
     public Rests(LongSupplier receiptsTakeNs) {
-        this(receiptsTakeNs, System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+        this(receiptsTakeNs, System::nanoTime, Rests::threadTimeNs);
     }
 
     /** @param workedNs the thread's processor time so far */
@@ -34,6 +34,10 @@ public final class Rests {
         this.clockNs = clockNs;
         this.workedNs = workedNs;
         this.restedAtNs = clockNs.getAsLong();
+    }
+
+    static long threadTimeNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     /** The rest that is due for the work so far. */

@@ -6,21 +6,32 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 
 /**
  * Stands before TLS on whichever thread has a stranger's connection, and passes on what arrives only in its turn. A
  * connection's first bytes have a queue of their own, so a newcomer waits for other newcomers and not for a flood.
+ * So has its very first read, the costly one of a handshake. It then waits behind the other handshakes once, and not at each step.
  */
 final class StrangerGate extends ChannelInboundHandlerAdapter {
     /** Enough for a handshake, a proof and a few bids. */
     private static final int NEWCOMER_BYTES = 4 << 10;
 
     /** The queues of one thread. In each, addresses take turns. */
-    record Turns(FairQueue newcomers, FairQueue others) {
+    record Turns(FairQueue hellos, FairQueue newcomers, FairQueue others) {
         static Turns on(EventLoop loop) {
+            return on(loop, Runnable::run);
+        }
+
+        static Turns on(EventLoop loop, Executor hellos) {
             return new Turns(
+                    ConnectionAcceptor.turnsOn(loop, hellos, Integer.MAX_VALUE),
                     ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE),
                     ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
+        }
+
+        FairQueue after(long passedBytes) {
+            return passedBytes == 0 ? hellos : passedBytes < NEWCOMER_BYTES ? newcomers : others;
         }
     }
 
@@ -55,8 +66,7 @@ final class StrangerGate extends ChannelInboundHandlerAdapter {
         }
         unread.add((ByteBuf) bytes);
         if (unread.size() == 1) {
-            FairQueue queue = passedBytes < NEWCOMER_BYTES ? turns.newcomers() : turns.others();
-            queue.offer(caller.address(), 1, () -> pass(context));
+            turns.after(passedBytes).offer(caller.address(), 1, () -> pass(context));
         } else {
             stoppedReading |= context.channel().config().isAutoRead();
             context.channel().config().setAutoRead(false);

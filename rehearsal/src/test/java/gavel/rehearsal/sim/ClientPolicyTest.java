@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client's policy against real validators. Every time here is simulated, and so the same on any machine. */
 @OnAllCores
@@ -141,6 +142,19 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(0.5, -2_000, -1_000)).isGreaterThan(200);
         assertThat(rush.forEachBid(REQUEST, -6_000, -5_000)).isGreaterThan(2);
         assertThat(rush.forEachBid(REQUEST, -2_000, -1_000)).isLessThan(1.3);
+    }
+
+    /** The ports can take a third of the bids. */
+    @Test
+    @ExpectedToFail(
+            value = "in an overload, older bids miss the close while later ones count",
+            withExceptions = AssertionError.class)
+    void anOverloadCostsOnlyTheLatestBids() {
+        Rush rush = new Rush(1);
+        rush.at(-6_000, () -> rush.requestNs = 1_200_000);
+        rush.run(-6_000);
+
+        assertThat(rush.passedOver()).isZero();
     }
 
     private static Weather slow(long oneWayMs) {

@@ -176,6 +176,18 @@ final class Rush implements SimulatedClient.Front {
         return sent.stream().filter(bid -> bid.waitNs().isEmpty()).count();
     }
 
+    /** The bids that got no receipt, though one that was due a second later did. */
+    long passedOver() {
+        long latestNs = sent.stream()
+                .filter(bid -> bid.waitNs().isPresent())
+                .mapToLong(Sent::dueNs)
+                .max()
+                .orElseThrow();
+        return sent.stream()
+                .filter(bid -> bid.waitNs().isEmpty() && bid.dueNs() + SECOND <= latestNs)
+                .count();
+    }
+
     /** The bids that had no receipt when bidding closed. */
     long openAtTheClose() {
         return sent.stream()

@@ -1,0 +1,67 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.QUORUM;
+import static gavel.client.ScriptedCluster.SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A client that is connected leaves a slow cluster's handshakes to newcomers. Every time here is simulated. */
+class SlowClusterTest extends OnScriptedCluster {
+    @Test
+    void afterASlowReceiptAClientDialsOnlyOnceReceiptsHaveStopped() {
+        ManualTransport client = swamped(4);
+        Entries first = entry(1);
+        CompletableFuture<Fate> fate = client.send(first);
+        client.runMs(20);
+        for (int notice = 0; notice < 3; notice++) {
+            client.kept.getFirst().onNotice();
+        }
+        client.runMs(230);
+        int validator = client.requests.getFirst().validator();
+        client.kept.getFirst().onAnswers(servers.receipts(Digest.ZERO, validator, first, QUORUM));
+        assertThat(fate.getNow(new Fate.Unknown())).isInstanceOf(Fate.Acknowledged.class);
+
+        client.dials = 0;
+        var _ = client.send(entry(2));
+        client.runMs(700);
+        assertThat(client.dials).isZero();
+        client.runMs(5_000);
+        assertThat(client.dials).isPositive();
+    }
+
+    @Test
+    void aClientThatIsConnectedToAllKeepsAnHonestOne() {
+        ManualTransport client = swamped(SIZE);
+        for (int bid = 0; bid < 100; bid++) {
+            var _ = client.send(entry(bid));
+            client.runMs(10);
+        }
+        client.runMs(10_000);
+        assertThat(client.hangUps).isBetween(1, QUORUM - 1);
+    }
+
+    private ManualTransport swamped(int connections) {
+        ManualTransport client = new ManualTransport(servers.cluster, connections, 1);
+        client.keeps = _ -> true;
+        client.swamped = true;
+        return client;
+    }
+
+    private Entries entry(int seed) {
+        Random random = new Random(seed);
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Sealer.Value value =
+                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
+        return new Sealer(servers.cluster, Digest.ZERO).seal(List.of(value), random);
+    }
+}
