@@ -56,7 +56,7 @@ final class EndedIndexes {
 
     private EntryIndex read(Digest auction) {
         LaneStore disk = new LaneStore(self.store(), auction);
-        EntryIndex index = new EntryIndex(disk, self.shard());
+        EntryIndex index = new EntryIndex(disk, self.shard(), self.heapSpace());
         disk.scanBatches(batch -> index.add(new Held(batch, batch.id())));
         return index;
     }

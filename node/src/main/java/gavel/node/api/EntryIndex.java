@@ -7,6 +7,7 @@ import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.StoredBatch;
 import java.lang.ref.WeakReference;
@@ -21,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Where each key's entries are among one auction's stored batches, certified or not. It takes about three longs for an entry,
- * and looks up only those that an account does not know. For one thread.
+ * Where each key's entries are among one auction's stored batches, certified or not. It takes two longs for an entry, which can
+ * leave the heap, and an int. It looks up only those that an account does not know. For one thread.
  */
 final class EntryIndex {
     /** Bounds the reading for one reply. */
@@ -50,9 +51,8 @@ final class EntryIndex {
     }
 
     /** One key's entries, in the order indexed. */
-    private static final class Places {
-        /** For each entry its prefix, and then its batch's position over its index there. */
-        long[] words = new long[2];
+    private final class Places {
+        int[] rows = new int[1];
 
         int count;
         private final BitSet forged = new BitSet(0);
@@ -62,24 +62,23 @@ final class EntryIndex {
 
         private int sorted;
 
-        void add(long prefix, int batch, int index) {
-            if (2 * count == words.length) {
-                words = Arrays.copyOf(words, 2 * (count + count / 2 + 1));
+        void add(int row) {
+            if (count == rows.length) {
+                rows = Arrays.copyOf(rows, count + count / 2 + 1);
             }
-            words[2 * count] = prefix;
-            words[2 * count++ + 1] = (long) batch << Integer.SIZE | index;
+            rows[count++] = row;
         }
 
         long prefix(int place) {
-            return words[2 * place];
+            return words.get(rows[place], 0);
         }
 
         int batch(int place) {
-            return (int) (words[2 * place + 1] >>> Integer.SIZE);
+            return (int) (words.get(rows[place], 1) >>> Integer.SIZE);
         }
 
         int index(int place) {
-            return (int) words[2 * place + 1];
+            return (int) words.get(rows[place], 1);
         }
 
         SlotPrefixes prefixes() {
@@ -115,12 +114,17 @@ final class EntryIndex {
 
     private final LaneStore disk;
     private final int shard;
+
+    /** For each entry its prefix, and then its batch's position over its index there. */
+    private final PagedRows words;
+
     private final List<Source> batches = new ArrayList<>();
     private final Map<VerifyingKey, Places> byKey = new HashMap<>();
     private int added;
     private int size;
 
-    EntryIndex(LaneStore disk, int shard) {
+    EntryIndex(LaneStore disk, int shard, PagedRows.Overflow overflow) {
+        this.words = new PagedRows(2, overflow);
         this.disk = disk;
         this.shard = shard;
     }
@@ -138,11 +142,12 @@ final class EntryIndex {
     void add(Held batch) {
         Entries entries = batch.entries();
         added++;
-        size += entries.count();
         if (entries.count() > 0) {
             for (int i = 0; i < entries.count(); i++) {
-                byKey.computeIfAbsent(entries.key(i), _ -> new Places())
-                        .add(SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)), batches.size(), i);
+                words.growTo(size);
+                words.set(size, 0, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
+                words.set(size, 1, (long) batches.size() << Integer.SIZE | i);
+                byKey.computeIfAbsent(entries.key(i), _ -> new Places()).add(size++);
             }
             batches.add(new Source(batch.id(), new WeakReference<>(entries)));
         }

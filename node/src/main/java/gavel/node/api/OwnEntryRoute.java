@@ -173,7 +173,8 @@ final class OwnEntryRoute {
     private EntryIndex liveIndex(Asked asked, List<Digest> unsettled, List<Held> news) {
         live.keySet().retainAll(unsettled);
         EntryIndex index = live.computeIfAbsent(
-                asked.auction(), auction -> new EntryIndex(new LaneStore(self.store(), auction), self.shard()));
+                asked.auction(),
+                auction -> new EntryIndex(new LaneStore(self.store(), auction), self.shard(), self.heapSpace()));
         if (index.added() < asked.indexed()) {
             throw new Problem(Problem.Kind.NOT_READY, "the auctions changed while the question waited; ask again");
         }

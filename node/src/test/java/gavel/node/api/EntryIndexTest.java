@@ -14,6 +14,7 @@ import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
@@ -73,7 +74,7 @@ class EntryIndexTest {
             CountDownLatch synced = new CountDownLatch(1);
             store.afterSync(synced::countDown);
             synced.await();
-            EntryIndex index = new EntryIndex(new LaneStore(store, AUCTION), 0);
+            EntryIndex index = new EntryIndex(new LaneStore(store, AUCTION), 0, PagedRows.Overflow.NONE);
             index.add(new Held(batch, batch.id()));
 
             SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
