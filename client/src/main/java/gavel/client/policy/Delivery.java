@@ -160,7 +160,8 @@ public final class Delivery {
         // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
         tried = refusers;
         long holders = holders();
-        boolean mayDial = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0 && !routes.isServedSlowly();
+        boolean isDialsTurn = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
+        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections()) && !routes.isServedSlowly();
         boolean cornered = isCornered();
         if (holders <= routes.expendable()) {
             send(

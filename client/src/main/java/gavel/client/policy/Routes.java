@@ -197,6 +197,13 @@ public final class Routes {
         return slowUntilNs - transport.monotonicNs() > 0 && count(Route::isOpen) > 0;
     }
 
+    /** Whether none answers and none is being dialled, so that only a new one can help. */
+    boolean hasOnlySilentConnections() {
+        long nowNs = transport.monotonicNs();
+        int silent = count(route -> route.isOpen() && route.isSilent(nowNs));
+        return silent > 0 && silent == count(Route::isLinked);
+    }
+
     /** Notes a request, and returns how much longer than usual its answer may take. */
     long carry(Route route, int entries) {
         long nowNs = transport.monotonicNs();
