@@ -58,7 +58,7 @@ public final class Admission {
     private final Pace pace;
     private final Receipts receipts;
     private final Lookups lookups;
-    private final SlotIndex slots;
+    private final Supplier<SlotIndex> slots;
 
     private final Allotment allotment;
     private final Inheritance inheritance;
@@ -76,7 +76,7 @@ public final class Admission {
             Pace pace,
             Receipts receipts,
             Lookups lookups,
-            SlotIndex slots,
+            Supplier<SlotIndex> slots,
             Allotment allotment,
             Inheritance inheritance,
             BooleanSupplier open,
@@ -228,7 +228,7 @@ public final class Admission {
     /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
     private void acknowledged(List<EntryQueue.Arrival> members, Held batch) {
         for (int i = 0; i < members.size(); i++) {
-            slots.place(members.get(i).slot(), batch.header(), i);
+            slots.get().place(members.get(i).slot(), batch.header(), i);
         }
     }
 

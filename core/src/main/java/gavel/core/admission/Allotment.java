@@ -8,6 +8,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.EntryAllowances;
 import gavel.wire.Digest;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
@@ -17,11 +18,16 @@ import java.util.function.Supplier;
 public final class Allotment {
     private final int shard;
     private final Supplier<Bidders> bidders;
-    private final Book book;
+    private final Supplier<Book> book;
     private final IntToLongFunction committedCents;
     private final IntSupplier free;
     private final KeptRoom kept;
     private final Room.Lease lease;
+
+    /** The accounts that have been refused for their allowance. For the others, arriving entries need not wait for the book. */
+    private final BitSet metAllowance = new BitSet();
+
+    private boolean stopped;
 
     /**
      * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
@@ -30,7 +36,7 @@ public final class Allotment {
     public Allotment(
             Self self,
             Supplier<Bidders> bidders,
-            Book book,
+            Supplier<Book> book,
             IntToLongFunction committedCents,
             Room room,
             IntSupplier free) {
@@ -48,6 +54,7 @@ public final class Allotment {
 
     /** The auction leaves memory, and others may have its room. */
     public void stop() {
+        stopped = true;
         lease.release();
     }
 
@@ -57,20 +64,20 @@ public final class Allotment {
      * @param index its place in its batch
      */
     Optional<Reason> admit(int account, Entries entry, Digest slot, int index) {
-        Book.Effect effect = book.effect(slot, entry, 0);
+        Book.Effect effect = book.get().effect(slot, entry, 0);
         Room.Need need = need(account, entry.key(0), effect.kind(), index);
         Room.Supply supply = supply(index);
         Optional<Reason> refusal = objection(account, effect, need, supply);
         if (refusal.isEmpty()) {
             lease.take(need, supply);
-            book.count(slot, entry, 0);
+            book.get().count(slot, entry, 0);
         }
         return refusal;
     }
 
     /** What {@link #admit} would have against the entry now. It counts nothing. */
     Optional<Reason> objection(int account, Entries entry, Digest slot) {
-        Book.Effect effect = book.effect(slot, entry, 0);
+        Book.Effect effect = book.get().effect(slot, entry, 0);
         return objection(account, effect, need(account, entry.key(0), effect.kind(), 0), supply(0));
     }
 
@@ -82,7 +89,9 @@ public final class Allotment {
         if (entry.isWithdrawal(0) || entry.isCommit(0)) {
             return Optional.empty();
         }
-        if (hasUsedAllowance(account, entry.key(0)) && !book.has(slot)) {
+        if (metAllowance.get(account)
+                && hasUsedAllowance(account, entry.key(0))
+                && !book.get().has(slot)) {
             return Optional.of(Reason.TOO_MANY_BIDS);
         }
         return lease.fits(need(account, entry.key(0), Book.Kind.BID, 0), supply(0))
@@ -94,7 +103,7 @@ public final class Allotment {
     void chargeAgain(Entries batch, int index) {
         VerifyingKey key = batch.key(index);
         int account = bidders.get().number(key);
-        if (account >= 0) {
+        if (account >= 0 && !stopped) {
             // The bid that a withdrawal took back may be in a lane that has yet to be counted.
             Room.Need need = batch.isWithdrawal(index)
                     ? new Room.Need(key, Book.Kind.WITHDRAWAL, Integer.MAX_VALUE, index == 0)
@@ -105,6 +114,7 @@ public final class Allotment {
 
     private Optional<Reason> objection(int account, Book.Effect effect, Room.Need need, Room.Supply supply) {
         if (effect.kind() == Book.Kind.BID && !effect.isCopy() && hasUsedAllowance(account, need.key())) {
+            metAllowance.set(account);
             return Optional.of(Reason.TOO_MANY_BIDS);
         }
         if (!lease.fits(need, supply)) {
@@ -116,7 +126,7 @@ public final class Allotment {
     }
 
     private boolean hasUsedAllowance(int account, VerifyingKey key) {
-        return book.bidCount(key) >= allowances().of(bidders.get().name(account));
+        return book.get().bidCount(key) >= allowances().of(bidders.get().name(account));
     }
 
     private Room.Need need(int account, VerifyingKey key, Book.Kind kind, int index) {
@@ -125,7 +135,7 @@ public final class Allotment {
                 kept.forAllowance(
                         allowances().keptFor(bidders.get().name(account)),
                         allowances().total(shard));
-            case WITHDRAWAL -> kept.forWithdrawalOf(book.bidCount(key));
+            case WITHDRAWAL -> kept.forWithdrawalOf(book.get().bidCount(key));
             case GUARD -> 0;
         };
         return new Room.Need(key, kind, forAccount, index == 0);

@@ -17,7 +17,7 @@ public final class Deposits {
     private final Self self;
     private final Supplier<Bidders> bidders;
     private final Replica replica;
-    private final DepositCounter counter;
+    private final Supplier<DepositCounter> counter;
     private final Allotment allotment;
     private final BookBarrier barrier;
 
@@ -25,7 +25,7 @@ public final class Deposits {
             Self self,
             Supplier<Bidders> bidders,
             Replica replica,
-            DepositCounter counter,
+            Supplier<DepositCounter> counter,
             Allotment allotment,
             BookBarrier barrier) {
         this.self = self;
@@ -39,12 +39,12 @@ public final class Deposits {
     /** Only the key that counts for it holds anything, and none does while it is suspended. */
     public long heldCents(int account) {
         AuctionKeys keys = bidders.get().keys(account);
-        return keys.suspended() ? 0 : counter.heldCents(keys.key());
+        return keys.suspended() ? 0 : counter.get().heldCents(keys.key());
     }
 
     /** How many of the account's changes have been counted. It is empty while the cut may leave one out. */
     public OptionalInt changeCount(int account) {
-        return counter.changeCount(bidders.get().keys(account).key());
+        return counter.get().changeCount(bidders.get().keys(account).key());
     }
 
     /** Tells {@code then} true once every entry that has a receipt by now is counted, or false if that cannot be known. */

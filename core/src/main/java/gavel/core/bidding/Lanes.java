@@ -3,6 +3,7 @@ package gavel.core.bidding;
 import gavel.core.admission.Admission;
 import gavel.core.admission.Allotment;
 import gavel.core.admission.Book;
+import gavel.core.admission.BookLock;
 import gavel.core.admission.Bookkeeper;
 import gavel.core.admission.DepositCounter;
 import gavel.core.admission.Deposits;
@@ -75,11 +76,11 @@ public final class Lanes {
     private final Receipts receipts;
     private final Repair repair;
     private final Inheritance inheritance;
-    private final SlotIndex slots;
+    private final Supplier<SlotIndex> slots;
 
     private final Allotment allotment;
 
-    private final Book book;
+    private final Supplier<Book> book;
     private final BookBarrier barrier;
     private final Deposits deposits;
     private final Vouchers vouchers;
@@ -120,13 +121,16 @@ public final class Lanes {
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
-        this.slots = new SlotIndex(salt, self.heapSpace());
-        this.book = new Book(slots, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
-        DepositCounter counter = auction.get().hasLines() ? book : new OldDeposits(salt);
+        BookLock lock = new BookLock(self.host());
+        SlotIndex index = new SlotIndex(salt, self.heapSpace());
+        Book lines = new Book(index, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
+        DepositCounter counter = auction.get().hasLines() ? lines : new OldDeposits(salt);
+        this.slots = lock.guard(index);
+        this.book = lock.guard(lines);
         this.allotment =
                 new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));
 
-        Bookkeeper bookkeeper = new Bookkeeper(self, slots, counter, allotment);
+        Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
@@ -146,7 +150,7 @@ public final class Lanes {
                 stalled);
         this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
         this.lookups = new Lookups(self, replica, slots, barrier, receipts, checker);
-        this.deposits = new Deposits(self, bidders, replica, counter, allotment, barrier);
+        this.deposits = new Deposits(self, bidders, replica, lock.guard(counter), allotment, barrier);
     }
 
     public FirmLanes firm() {
@@ -255,7 +259,9 @@ public final class Lanes {
 
     /** Frees the deposits on the lots that the exchange has withdrawn. */
     public void withdraw(List<Integer> lots) {
-        book.withdraw(lots);
+        if (!lots.isEmpty()) {
+            book.get().withdraw(lots);
+        }
     }
 
     /** See {@link Admission#setSwamped}. */

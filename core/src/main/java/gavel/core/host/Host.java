@@ -39,7 +39,7 @@ public interface Host {
 
     Store store();
 
-    /** Runs {@code job} on a worker, then {@code then} here. A job may read the store, and nothing else that changes. */
+    /** Runs {@code job} on a worker, then {@code then} here. A job may read the store, and nothing else that changes, but for the book under its lock. */
     <T> void work(Priority priority, Supplier<T> job, Consumer<T> then);
 
     /**

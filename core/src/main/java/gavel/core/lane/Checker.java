@@ -10,17 +10,15 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.opening.Opened;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -81,24 +79,27 @@ public final class Checker implements FirmLanes {
     private final Replica replica;
     private final Vouchers vouchers;
     private final BooleanSupplier awaited;
-    private final Consumer<CheckedBatch> onChecked;
+    private final BiConsumer<List<CheckedBatch>, Runnable> file;
     private final Runnable onChange;
     private final Map<LaneId, Progress> progress = new TreeMap<>();
     private int jobs;
 
-    /** @param awaited whether bidding has ended, so that results wait on this work */
+    /**
+     * @param awaited whether bidding has ended, so that results wait on this work
+     * @param file enters checked batches in the book, and then says so. Only then do they count as firm here
+     */
     public Checker(
             Self self,
             Replica replica,
             Vouchers vouchers,
             BooleanSupplier awaited,
-            Consumer<CheckedBatch> onChecked,
+            BiConsumer<List<CheckedBatch>, Runnable> file,
             Runnable onChange) {
         this.self = self;
         this.replica = replica;
         this.vouchers = vouchers;
         this.awaited = awaited;
-        this.onChecked = onChecked;
+        this.file = file;
         this.onChange = onChange;
     }
 
@@ -124,7 +125,7 @@ public final class Checker implements FirmLanes {
                 return;
             }
             jobs++;
-            self.host().work(priority(), load::check, batches -> finish(batches.iterator(), load));
+            self.host().work(priority(), load::check, batches -> file.accept(batches, () -> finish(batches, load)));
         }
     }
 
@@ -180,21 +181,13 @@ public final class Checker implements FirmLanes {
         return lane.owner() == self.validator() && lane.boot() == self.boots().of(self.validator());
     }
 
-    /** A full job takes this thread 10 ms to file, so it goes in slices and ticks pass between them. */
-    private void finish(Iterator<CheckedBatch> batches, Load load) {
-        for (int filed = 0; batches.hasNext(); ) {
-            if (filed >= self.host().threshold(Threshold.SLICE)) {
-                self.host().after(Duration.ZERO, () -> finish(batches, load));
-                return;
-            }
-            CheckedBatch batch = batches.next();
-            filed += batch.batch().header().count();
+    private void finish(List<CheckedBatch> batches, Load load) {
+        for (CheckedBatch batch : batches) {
             Progress known = of(batch.batch().header().lane());
             known.outOfOrder.put(batch.batch().header().number(), batch);
             for (CheckedBatch next; (next = known.outOfOrder.remove(known.checked.size() + 1)) != null; ) {
                 known.checked.add(next);
                 vouchers.add(next);
-                onChecked.accept(next);
             }
         }
         jobs--;

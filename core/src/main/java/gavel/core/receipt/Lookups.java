@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Clients' questions about slots. One that can wait is held until the cut has settled it, so that a client whose entry
@@ -35,7 +36,7 @@ public final class Lookups {
 
     private final Self self;
     private final Replica replica;
-    private final SlotIndex index;
+    private final Supplier<SlotIndex> index;
     private final BookBarrier barrier;
     private final Receipts receipts;
     private final FirmLanes firm;
@@ -45,7 +46,12 @@ public final class Lookups {
     private boolean looking;
 
     public Lookups(
-            Self self, Replica replica, SlotIndex index, BookBarrier barrier, Receipts receipts, FirmLanes firm) {
+            Self self,
+            Replica replica,
+            Supplier<SlotIndex> index,
+            BookBarrier barrier,
+            Receipts receipts,
+            FirmLanes firm) {
         this.self = self;
         this.replica = replica;
         this.index = index;
@@ -106,7 +112,7 @@ public final class Lookups {
     private void ask(Digest slot, ClientRequest.Seat seat, Duration wait, Consumer<ClientRequest.Seat> ifAbsent) {
         Question question = new Question(slot, seat, self.host().monotonicNs() + wait.toNanos(), ifAbsent);
         // The index has this process's own batch from its receipt on, and the certificate may come later.
-        boolean found = index.locate(slot).flatMap(this::certified).isPresent();
+        boolean found = index.get().locate(slot).flatMap(this::certified).isPresent();
         if (!wait.isPositive() || found || firm.complete()) {
             answer(question, wait.isPositive());
             return;
@@ -139,8 +145,9 @@ public final class Lookups {
 
     private Optional<LeafIndex.Location> locate(Digest slot) {
         // Until the cut, a stalled lane's last batches have receipts though they are not firm.
-        return index.locate(slot)
-                .or(() -> index.locateAhead(slot).filter(_ -> !replica.isCut()))
+        return index.get()
+                .locate(slot)
+                .or(() -> index.get().locateAhead(slot).filter(_ -> !replica.isCut()))
                 .flatMap(this::certified);
     }
 

@@ -37,7 +37,7 @@ class ChangesTest {
     private final Allotment allotment = new Allotment(
             large.self,
             large.auction::bidders,
-            book,
+            () -> book,
             _ -> book.heldCents(ACCOUNT.key().verifyingKey()),
             new Room(),
             () -> ShardLimits.ENTRIES_PER_SHARD);
@@ -98,8 +98,9 @@ class ChangesTest {
     }
 
     @Test
-    void everyRowOfAFilePastTheAllowanceIsRefusedAtOnce() {
+    void everyRowOfAFilePastTheAllowanceIsRefusedAndTheNextFileCostsNoCheck() {
         allow(large, 0);
+        assertThat(send(large, bids(ACCOUNT, 500))).hasSize(500).containsOnly("too_many_bids");
         assertThat(large.send(1, bids(ACCOUNT, 500)).words()).hasSize(500).containsOnly("too_many_bids");
     }
 
