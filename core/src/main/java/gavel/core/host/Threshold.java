@@ -11,7 +11,7 @@ public enum Threshold {
     FAR_BEHIND(32_768),
     /** Signatures of firm batches in one job. */
     CHECKER_JOB(1024),
-    /** Entries that the core's thread files in one event, and that are worth storing ahead of a tick. */
+    /** Entries that are worth a job to file, and that are worth storing ahead of a tick. */
     SLICE(256),
     /** Arriving entries in one job. */
     CHECK_JOB(256),
@@ -36,7 +36,9 @@ public enum Threshold {
     /** Entries past which the oldest are left on disk, however large the heap. */
     ENTRIES_ON_HEAP(1 << 23),
     /** Batches whose headers are stored together, so that a start can skip their entries. */
-    HEADERS_IN_A_RUN(32);
+    HEADERS_IN_A_RUN(32),
+/** Entries in an arriving batch that take longer to hash than a worker takes to wake. */
+WORTH_HASHING_AHEAD(64);
 
     private final int standard;
 

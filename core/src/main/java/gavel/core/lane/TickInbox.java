@@ -33,7 +33,7 @@ public final class TickInbox {
     /** A full list of votes takes as much memory as so many entries. */
     private static final int VOTES_WEIGHT = 10;
 
-    private record Arrival(int sender, LaneMessage.Tick tick) {}
+    private record Arrival(int sender, LaneMessage.Tick tick, EarlyTree tree) {}
 
     private record Check(int sender, boolean isVote, Function<Checks, BooleanSupplier> verdict, Runnable take) {}
 
@@ -60,7 +60,7 @@ public final class TickInbox {
         if (waiting.size() < MOST_WAITING
                 && weightBySender[sender] + weight <= MOST_FROM_A_PEER
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
-            waiting.add(new Arrival(sender, tick));
+            waiting.add(new Arrival(sender, tick, new EarlyTree(self.host(), tick.batch().map(Batch::entries).orElse(Entries.NONE))));
             weightBySender[sender] += weight;
         }
     }
@@ -71,7 +71,7 @@ public final class TickInbox {
         for (Arrival arrival : waiting) {
             entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
         }
-        return entries >= self.host().threshold(Threshold.SLICE);
+        return entries >= self.host().threshold(Threshold.SLICE) && waiting.stream().noneMatch(arrival -> arrival.tree().isWithAWorker());
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */
@@ -84,7 +84,7 @@ public final class TickInbox {
             arrival.tick()
                     .batch()
                     .filter(_ -> takesEntries)
-                    .ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
+                    .ifPresent(batch -> checks.add(check(arrival.sender(), batch, arrival.tree())));
         }
         waiting.clear();
         Arrays.fill(weightBySender, 0);
@@ -159,7 +159,7 @@ public final class TickInbox {
                 () -> replica.votes().add(list));
     }
 
-    private Check check(int sender, Batch batch) {
+    private Check check(int sender, Batch batch, EarlyTree tree) {
         Promise promise = batch.promise();
         BatchId id = promise.batch();
         return new Check(
@@ -168,6 +168,6 @@ public final class TickInbox {
                 checks -> id.lane().owner() == sender
                         ? promise.check(replica.auction(), self.shard(), checks)
                         : Checks.FAILED,
-                () -> take(batch, id, batch.entries().tree()));
+                () -> take(batch, id, tree.get()));
     }
 }

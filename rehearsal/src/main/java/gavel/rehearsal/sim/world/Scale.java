@@ -51,7 +51,7 @@ public final class Scale {
     private static int most(Threshold threshold, boolean slow) {
         return switch (threshold) {
             case BELIEVER_JOB -> 2;
-            case WORTH_VOUCHING, HEADERS_IN_A_RUN -> 4;
+            case WORTH_VOUCHING, WORTH_HASHING_AHEAD, HEADERS_IN_A_RUN -> 4;
             case CHECK_JOB, FULL_BATCH, WAITING, DEFERRED_HEADS -> 8;
             case FAR_BEHIND, CHECKER_JOB, CERTIFICATES_IN_A_MESSAGE, ENTRIES_ON_HEAP -> 24;
             case SLICE -> 6;
