@@ -44,7 +44,7 @@ final class HeadFinder {
         this.lanes = lanes;
         this.onChange = onChange;
         this.table =
-                new HeadTable(auction.bidders()::isBarred, self.host().random().nextLong());
+                new HeadTable(auction.bidders()::isBarred, self.host().random().nextLong(), self.heapSpace());
         this.knownBars = auction.bidders().barCount();
     }
 

@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.PagedRows;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -40,7 +41,7 @@ public final class HeadTable {
     /** Links may name positions that never come. This many are tried again for each new entry, at most. */
     private static final int RETRIES_PER_ENTRY = 16;
 
-    final LinkRows rows = new LinkRows();
+    final LinkRows rows;
     final Map<LaneId, Lane> lanes = new HashMap<>();
 
     private final Map<Long, Lane> lanesByStart = new HashMap<>();
@@ -57,15 +58,16 @@ public final class HeadTable {
     private long filedSinceRetry;
 
     /** {@code salt} is secret from bidders, and changes no outcome. */
-    public HeadTable(Predicate<VerifyingKey> isBarred, long salt) {
+    public HeadTable(Predicate<VerifyingKey> isBarred, long salt, PagedRows.Overflow overflow) {
+this.rows = new LinkRows(overflow);
         this.isBarred = isBarred;
-        this.keyNumbers = new SlotTable(0, salt);
-        this.sets = new SlotTable(COMMIT + 1, salt);
+        this.keyNumbers = new SlotTable(0, salt, overflow);
+        this.sets = new SlotTable(COMMIT + 1, salt, overflow);
     }
 
     /** Of a whole cut. */
     public static HeadTable of(Collection<List<CheckedBatch>> lanes, Predicate<VerifyingKey> isBarred) {
-        HeadTable table = new HeadTable(isBarred, new SecureRandom().nextLong());
+        HeadTable table = new HeadTable(isBarred, new SecureRandom().nextLong(), PagedRows.Overflow.NONE);
         lanes.forEach(lane -> lane.forEach(table::add));
         return table;
     }

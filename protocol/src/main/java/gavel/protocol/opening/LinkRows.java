@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
@@ -48,9 +49,14 @@ final class LinkRows {
         }
     }
 
-    private record Page(Lane lane, int firstPlace, long[] words) {}
+    private record Page(Lane lane, int firstPlace) {}
 
     private final List<Page> pages = new ArrayList<>();
+private final PagedRows words;
+
+LinkRows(PagedRows.Overflow overflow) {
+this.words = new PagedRows(WORDS, overflow);
+}
 
     /** Adds the lane's next row, with no key, and returns its number. */
     int add(Lane lane) {
@@ -58,11 +64,14 @@ final class LinkRows {
         if (lane.length % PAGE_ROWS == 0) {
             lane.pages = page < lane.pages.length ? lane.pages : Arrays.copyOf(lane.pages, 2 * page + 1);
             lane.pages[page] = pages.size();
-            long[] words = new long[PAGE_ROWS * WORDS];
-            Arrays.fill(words, NONE);
-            pages.add(new Page(lane, lane.length, words));
+            pages.add(new Page(lane, lane.length));
         }
-        return lane.row(lane.length++);
+        int row = lane.row(lane.length++);
+        words.growTo(row);
+        for (int word = 0; word < WORDS; word++) {
+            set(row, word, NONE);
+        }
+        return row;
     }
 
     /** Makes it the row of a well-signed, sealed entry of the key with this number. */
@@ -128,11 +137,11 @@ final class LinkRows {
     }
 
     private long get(int row, int word) {
-        return pages.get(row / PAGE_ROWS).words()[row % PAGE_ROWS * WORDS + word];
+        return words.get(row, word);
     }
 
     private void set(int row, int word, long value) {
-        pages.get(row / PAGE_ROWS).words()[row % PAGE_ROWS * WORDS + word] = value;
+        words.set(row, word, value);
     }
 
     private static long pair(int high, int low) {
