@@ -33,7 +33,7 @@ public final class BookLock {
             // A core that has stopped never lets go.
             lock.lockInterruptibly();
         } catch (InterruptedException e) {
-            
+
             throw new IllegalStateException("the process is stopping", e);
         }
         try {

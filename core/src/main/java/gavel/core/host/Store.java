@@ -21,6 +21,11 @@ public interface Store {
 
     void put(byte[] key, byte[] value);
 
+    /** A put of a value that stays as long as its auction. A store may write such values more cheaply. */
+    default void append(byte[] key, byte[] value) {
+        put(key, value);
+    }
+
     /** Deletes every key that starts with {@code prefix}. */
     void delete(byte[] prefix);
 

@@ -37,8 +37,8 @@ public enum Threshold {
     ENTRIES_ON_HEAP(1 << 23),
     /** Batches whose headers are stored together, so that a start can skip their entries. */
     HEADERS_IN_A_RUN(32),
-/** Entries in an arriving batch that take longer to hash than a worker takes to wake. */
-WORTH_HASHING_AHEAD(64);
+    /** Entries in an arriving batch that take longer to hash than a worker takes to wake. */
+    WORTH_HASHING_AHEAD(64);
 
     private final int standard;
 

@@ -115,7 +115,7 @@ public record LaneStore(Store store, Digest auction) {
     public void put(StoredBatch batch, BatchId id) {
         Object[] key = {auction, id.lane(), id.number(), id.digest()};
         switch (batch) {
-            case Batch it -> BATCHES.put(store, it, key);
+            case Batch it -> store.append(BATCHES.key(key), Wire.encode(Batch.class, it));
             case BatchV1 it -> LaneStoreV1.BATCHES.put(store, it, key);
         }
     }

@@ -60,7 +60,10 @@ public final class TickInbox {
         if (waiting.size() < MOST_WAITING
                 && weightBySender[sender] + weight <= MOST_FROM_A_PEER
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
-            waiting.add(new Arrival(sender, tick, new EarlyTree(self.host(), tick.batch().map(Batch::entries).orElse(Entries.NONE))));
+            waiting.add(new Arrival(
+                    sender,
+                    tick,
+                    new EarlyTree(self.host(), tick.batch().map(Batch::entries).orElse(Entries.NONE))));
             weightBySender[sender] += weight;
         }
     }
@@ -71,7 +74,8 @@ public final class TickInbox {
         for (Arrival arrival : waiting) {
             entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
         }
-        return entries >= self.host().threshold(Threshold.SLICE) && waiting.stream().noneMatch(arrival -> arrival.tree().isWithAWorker());
+        return entries >= self.host().threshold(Threshold.SLICE)
+                && waiting.stream().noneMatch(arrival -> arrival.tree().isWithAWorker());
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */

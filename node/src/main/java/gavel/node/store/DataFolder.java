@@ -184,7 +184,7 @@ public record DataFolder(Path path) {
             return false;
         }
         try (Stream<Path> files = Files.list(folder)) {
-            return files.anyMatch(file -> file.toString().matches(".*\\.(log|sst|blob|ring)"));
+            return files.anyMatch(file -> file.toString().matches(".*\\.(log|sst|blob|ring|segment)"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -7,7 +7,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,15 +19,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -34,10 +31,9 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksMemEnv;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 
-/** One RocksDB database, tuned for large values that are written once. Every method blocks, and suits any thread. */
+/** One RocksDB database with its write-ahead log. Every method blocks, and suits any thread. */
 public final class Database implements AutoCloseable {
     /** Left in a folder when a read meets damage, so that the next start sets the folder aside. */
     static final String DAMAGE_MARK = "DAMAGED";
@@ -45,9 +41,15 @@ public final class Database implements AutoCloseable {
     /** Other errors name the lock file too, such as those of a disk that has become read-only. */
     private static final Pattern HELD = Pattern.compile("^(While lock file|lock hold by current process)");
 
+    /** A sync that extends a file costs more than one in the ring, which a second copy of less than this does not. */
+    private static final int WORTH_A_SEGMENT_BYTES = 128 << 10;
+
     public sealed interface Change {}
 
     public record Put(byte[] key, byte[] value) implements Change {}
+
+    /** A put whose value may be left in the {@link Segments}, where only {@link #compact} frees its room. */
+    public record Append(byte[] key, byte[] value) implements Change {}
 
     public record Delete(byte[] prefix) implements Change {}
 
@@ -55,7 +57,9 @@ public final class Database implements AutoCloseable {
         T run() throws RocksDBException, IOException;
     }
 
-    private static boolean loaded;
+    private interface Visitor {
+        void accept(byte[] key, byte[] stored) throws IOException;
+    }
 
     private final Path folder;
     private final @Nullable Env memory;
@@ -64,8 +68,9 @@ public final class Database implements AutoCloseable {
     /** Native code would crash the process if it were called after the close. */
     private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
 
-    // A database in memory has neither.
+    // A database in memory has none of these.
     private @Nullable WriteLog log;
+    private @Nullable Segments segments;
     private @Nullable LoggedWriter writer;
 
     private boolean closed;
@@ -82,7 +87,9 @@ public final class Database implements AutoCloseable {
             check.accept(this);
             WriteLog opened = use("open", () -> new WriteLog(folder, logBytes));
             this.log = opened;
-            this.writer = use("open", () -> new LoggedWriter(rocks, opened));
+            Segments kept = new Segments(folder, logBytes / 2);
+            this.segments = kept;
+            this.writer = use("open", () -> new LoggedWriter(rocks, opened, kept));
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -92,7 +99,7 @@ public final class Database implements AutoCloseable {
     private Database(Path folder, @Nullable Env memory) {
         this.folder = folder;
         this.memory = memory;
-        this.options = options();
+        this.options = RocksSetup.options();
         try {
             if (memory == null) {
                 DurableFiles.createFolder(folder);
@@ -109,7 +116,7 @@ public final class Database implements AutoCloseable {
 
     /** An empty database that touches no disk, and is gone once it is closed. */
     public static Database inMemory() {
-        loadLibrary();
+        RocksSetup.loadLibrary();
         return new Database(Path.of("/memory"), new RocksMemEnv(Env.getDefault()));
     }
 
@@ -190,13 +197,18 @@ public final class Database implements AutoCloseable {
     /** @param onDurable null if no sync is wanted. It runs straight after the sync, and reads see the changes by then */
     void write(List<? extends Change> changes, @Nullable Runnable onDurable) {
         use("write to", () -> {
-            try (WriteBatch batch = new WriteBatch()) {
-                for (Change change : changes) {
-                    switch (change) {
-                        case Put(byte[] key, byte[] value) -> batch.put(key, value);
-                        case Delete(byte[] prefix) -> batch.deleteRange(prefix, end(prefix));
-                    }
+            List<byte[]> appended = new ArrayList<>();
+            for (Change change : changes) {
+                if (change instanceof Append append) {
+                    appended.add(append.value());
                 }
+            }
+            if (writer != null && Records.lengthOf(appended) >= WORTH_A_SEGMENT_BYTES) {
+                writer.append(appended, (batch, pointers) -> fill(batch, changes, pointers.iterator()), onDurable);
+                return true;
+            }
+            try (WriteBatch batch = new WriteBatch()) {
+                fill(batch, changes, appended.iterator());
                 if (writer == null) {
                     LoggedWriter.apply(rocks, batch);
                     Optional.ofNullable(onDurable).ifPresent(Runnable::run);
@@ -208,8 +220,23 @@ public final class Database implements AutoCloseable {
         });
     }
 
+    /** @param appended what RocksDB gets for each {@link Append} */
+    private static void fill(WriteBatch batch, List<? extends Change> changes, Iterator<byte[]> appended)
+            throws RocksDBException {
+        for (Change change : changes) {
+            switch (change) {
+                case Put(byte[] key, byte[] value) -> batch.put(key, value);
+                case Append(byte[] key, byte[] _) -> batch.put(key, appended.next());
+                case Delete(byte[] prefix) -> batch.deleteRange(prefix, end(prefix));
+            }
+        }
+    }
+
     public Optional<byte[]> get(byte[] key) {
-        return read(() -> Optional.ofNullable(rocks.get(key)));
+        return read(() -> {
+            byte[] stored = rocks.get(key);
+            return stored == null ? Optional.empty() : Optional.of(valueOf(stored));
+        });
     }
 
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
@@ -217,6 +244,14 @@ public final class Database implements AutoCloseable {
     }
 
     void scan(byte[] from, byte[] to, BiConsumer<byte[], byte[]> visitor) {
+        scanStored(from, to, (key, stored) -> visitor.accept(key, valueOf(stored)));
+    }
+
+    private byte[] valueOf(byte[] stored) throws IOException {
+        return writer == null ? stored : writer.valueOf(stored);
+    }
+
+    private void scanStored(byte[] from, byte[] to, Visitor visitor) {
         read(() -> {
             try (Slice end = new Slice(to);
                     ReadOptions how = new ReadOptions().setIterateUpperBound(end);
@@ -241,9 +276,12 @@ public final class Database implements AutoCloseable {
         });
     }
 
-    /** Rewrites every file, blobs included, without what was deleted. It is too slow for a running process. */
+    /** Rewrites every file, blobs and segments included, without what was deleted. It is too slow for a running process. */
     public void compact() {
         use("compact", () -> {
+            if (writer != null && writer.hasSegments()) {
+                emptySegments(writer);
+            }
             rocks.setOptions(MutableColumnFamilyOptions.builder()
                     .setEnableBlobGarbageCollection(true)
                     .setBlobGarbageCollectionAgeCutoff(1)
@@ -266,6 +304,9 @@ public final class Database implements AutoCloseable {
             if (memory != null) {
                 memory.close();
             }
+            if (segments != null) {
+                segments.close();
+            }
             if (log != null) {
                 log.close();
             }
@@ -274,6 +315,16 @@ public final class Database implements AutoCloseable {
         } finally {
             lifetime.writeLock().unlock();
         }
+    }
+
+    /** Gives RocksDB the values that are still wanted. A crash on the way leaves each in one place or the other. */
+    private void emptySegments(LoggedWriter from) throws RocksDBException, IOException {
+        scanStored(new byte[0], end(new byte[0]), (key, stored) -> {
+            if (from.isPointer(stored)) {
+                write(List.of(new Put(key, from.valueOf(stored))), false);
+            }
+        });
+        from.dropSegments();
     }
 
     /** The number in the name of one of RocksDB's files. They count up across all kinds. */
@@ -309,10 +360,11 @@ public final class Database implements AutoCloseable {
     }
 
     private StoreException failure(String verb, Exception cause) {
-        boolean damage = cause instanceof RocksDBException e
-                && e.getStatus() != null
-                && (e.getStatus().getCode() == Status.Code.Corruption
-                        || String.valueOf(e.getMessage()).contains("No such file or directory"));
+        boolean damage = cause instanceof Segments.DamageException
+                || (cause instanceof RocksDBException e
+                        && e.getStatus() != null
+                        && (e.getStatus().getCode() == Status.Code.Corruption
+                                || String.valueOf(e.getMessage()).contains("No such file or directory")));
         String why = HELD.matcher(String.valueOf(cause.getMessage())).find()
                 ? "another process has it open"
                 : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
@@ -331,67 +383,5 @@ public final class Database implements AutoCloseable {
         byte[] end = Arrays.copyOf(prefix, length);
         end[length - 1]++;
         return end;
-    }
-
-    private static Options options() {
-        loadLibrary();
-        return new Options()
-                .setCreateIfMissing(true)
-                // Only a store of format 1 has anything in RocksDB's own log, whose tail a power cut may have torn.
-                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
-                // Batches go to blob files, which compaction never rewrites. Ciphertexts do not compress.
-                .setEnableBlobFiles(true)
-                .setMinBlobSize(2 << 10)
-                .setCompressionType(CompressionType.NO_COMPRESSION)
-                // A restart scans the batches, and without the kernel's read-ahead it waits for the disk once for each.
-                .setAdviseRandomOnOpen(false)
-                .setWriteBufferSize(16 << 20)
-                .setMaxWriteBufferNumber(8)
-                .setLevel0FileNumCompactionTrigger(8)
-                .setLevel0SlowdownWritesTrigger(200)
-                .setLevel0StopWritesTrigger(400)
-                // Without direct writes, a vote's sync would otherwise queue behind the writing out of a whole file.
-                .setBytesPerSync(1 << 20)
-                .setMemtableMaxRangeDeletions(1_000)
-                .setMaxOpenFiles(512)
-                .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(16 << 10))
-                .setAvoidFlushDuringShutdown(true)
-                .setStatsDumpPeriodSec(0)
-                .setStatsPersistPeriodSec(0)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-                .setKeepLogFileNum(2);
-    }
-
-    /** RocksDB deletes its 17 MB temporary copy only at a clean exit, so every crash would leave one behind. */
-    private static synchronized void loadLibrary() {
-        if (loaded) {
-            return;
-        }
-        try {
-            Path folder = Files.createTempDirectory("gavel-rocksdb");
-            try {
-                NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-                RocksDB.loadLibrary();
-            } finally {
-                try (Stream<Path> files = Files.list(folder)) {
-                    for (Path file : files.toList()) {
-                        Files.delete(file);
-                    }
-                }
-                Files.delete(folder);
-            }
-            loaded = true;
-        } catch (IOException e) {
-            throw new StoreException(
-                    "cannot unpack RocksDB's library into " + System.getProperty("java.io.tmpdir") + ": " + e,
-                    false,
-                    e);
-        } catch (UnsatisfiedLinkError e) {
-            throw new StoreException(
-                    "cannot load RocksDB's library (%s). If nothing may run from %s, name another folder with -Djava.io.tmpdir in GAVEL_JAVA_OPTS"
-                            .formatted(e.getMessage(), System.getProperty("java.io.tmpdir")),
-                    false,
-                    e);
-        }
     }
 }

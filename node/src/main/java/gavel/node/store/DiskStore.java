@@ -96,6 +96,11 @@ public final class DiskStore implements Store, AutoCloseable {
     }
 
     @Override
+    public void append(byte[] key, byte[] value) {
+        queue(new Step(new Database.Append(key, value), null, OVERHEAD_BYTES + key.length + value.length));
+    }
+
+    @Override
     public void delete(byte[] prefix) {
         queue(new Step(new Database.Delete(prefix), null, OVERHEAD_BYTES + prefix.length));
     }

@@ -8,21 +8,20 @@ import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * The write-ahead log: one file that is written round and round. A sync then overwrites blocks that exist, so the file
  * system has nothing of its own to commit. A record can only be read from the {@link Position} that the one before it
  * gave, so what is read back has no hole. For one thread at a time.
  *
- * <p>A record is its position's salt and number, its body's length, a CRC-32C of the body, the body, and zeros to the
- * end of a block, so that a torn write cannot harm the record before it. journal/write-ahead-log.md has the alternatives.
+ * <p>{@link Records} has a record's form, and a record with many batches goes to the {@link Segments} instead.
+ * journal/write-ahead-log.md has the alternatives.
  */
 final class WriteLog implements Closeable {
     static final String FILE = "writes.ring";
@@ -37,7 +36,6 @@ final class WriteLog implements Closeable {
     static final long STANDARD_BYTES = 128 << 20;
 
     private static final int BLOCK_BYTES = DirectWrites.BLOCK_BYTES;
-    private static final int HEADER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     /** The file grows by this much at a time, so that few syncs pay for growth and none waits long for it. */
     private static final int GROWTH_BYTES = 1 << 20;
@@ -50,6 +48,11 @@ final class WriteLog implements Closeable {
      * @param number how many records came before
      */
     public record Position(long salt, long number, long lap, long offset) {
+        /** After a record that went to the segments. */
+        Position skipped() {
+            return new Position(salt, number + 1, lap, offset);
+        }
+
         Position withSalt(long newSalt) {
             return new Position(newSalt, number, lap, offset);
         }
@@ -60,8 +63,9 @@ final class WriteLog implements Closeable {
     private final FileChannel writing;
     private final MappedByteBuffer synced;
     private final boolean wasMissing;
-    private ByteBuffer buffer = ByteBuffer.allocateDirect(0);
+    private final Records records = new Records();
     private long fileBytes;
+    private boolean isSynced;
 
     /** @param lapBytes a record that ends past this is the last of its lap, so a record of any size fits */
     WriteLog(Path folder, long lapBytes) throws IOException {
@@ -89,7 +93,7 @@ final class WriteLog implements Closeable {
 
     /** The position that follows a record with so long a body. */
     Position after(Position at, int bodyBytes) {
-        long end = at.offset() + recordBytes(bodyBytes);
+        long end = at.offset() + Records.bytesFor(bodyBytes);
         return end < lapBytes
                 ? new Position(at.salt(), at.number() + 1, at.lap(), end)
                 : new Position(at.salt(), at.number() + 1, at.lap() + 1, 0);
@@ -97,7 +101,7 @@ final class WriteLog implements Closeable {
 
     /** Whether such a record would overwrite one that is still needed, which are those from {@code needed} on. */
     boolean wouldOverwrite(Position at, int bodyBytes, Position needed) {
-        return at.lap() > needed.lap() && at.offset() + recordBytes(bodyBytes) > needed.offset();
+        return at.lap() > needed.lap() && at.offset() + Records.bytesFor(bodyBytes) > needed.offset();
     }
 
     /** Whether the two are in different quarters of a lap. */
@@ -107,15 +111,16 @@ final class WriteLog implements Closeable {
 
     /** The record is durable once {@link #sync} has returned. */
     void write(Position at, byte[] body) throws IOException {
-        long end = at.offset() + recordBytes(body.length);
-        ByteBuffer record = buffer(end - at.offset() + (end > fileBytes ? GROWTH_BYTES : 0));
-        record.putLong(at.salt()).putLong(at.number());
-        record.putInt(body.length).putInt(checksum(body)).put(body);
-        writePadded(record, at.offset());
+        int growth = at.offset() + Records.bytesFor(body.length) > fileBytes ? GROWTH_BYTES : 0;
+        fileBytes = Math.max(fileBytes, records.write(writing, at.offset(), at, List.of(body), growth));
+        isSynced = false;
     }
 
     void sync() throws IOException {
-        writing.force(false);
+        if (!isSynced) {
+            writing.force(false);
+            isSynced = true;
+        }
     }
 
     /** Notes that all before this position is synced. It may wait for the disk, so it is not part of the sync. */
@@ -128,23 +133,14 @@ final class WriteLog implements Closeable {
         if (fileBytes >= lapBytes) {
             return false;
         }
-        writePadded(buffer(GROWTH_BYTES), Math.ceilDiv(fileBytes, BLOCK_BYTES) * BLOCK_BYTES);
-        sync();
+        fileBytes = records.writeZeros(writing, Math.ceilDiv(fileBytes, BLOCK_BYTES) * BLOCK_BYTES, GROWTH_BYTES);
+        writing.force(false);
         return true;
     }
 
     /** The body of the record at this position, unless the log ends there. */
     Optional<byte[]> read(Position at) throws IOException {
-        ByteBuffer header = read(at.offset(), HEADER_BYTES);
-        if (header.limit() < HEADER_BYTES || header.getLong() != at.salt() || header.getLong() != at.number()) {
-            return Optional.empty();
-        }
-        int length = header.getInt();
-        if (length <= 0 || at.offset() + HEADER_BYTES + length > fileBytes) {
-            return Optional.empty();
-        }
-        byte[] body = read(at.offset() + HEADER_BYTES, length).array();
-        return checksum(body) == header.getInt() ? Optional.of(body) : Optional.empty();
+        return Records.read(ring, at.offset(), at);
     }
 
     @Override
@@ -152,42 +148,5 @@ final class WriteLog implements Closeable {
         try (ring) {
             writing.close();
         }
-    }
-
-    private ByteBuffer buffer(long bytes) {
-        if (buffer.capacity() < bytes) {
-            buffer = ByteBuffer.allocateDirect(Math.toIntExact(bytes + GROWTH_BYTES))
-                    .alignedSlice(BLOCK_BYTES);
-        }
-        return buffer.clear().limit((int) bytes);
-    }
-
-    /** Fills what remains of {@code blocks} with zeros, and writes them all. */
-    private void writePadded(ByteBuffer blocks, long offset) throws IOException {
-        MemorySegment.ofBuffer(blocks).fill((byte) 0);
-        blocks.rewind();
-        while (blocks.hasRemaining()) {
-            writing.write(blocks, offset + blocks.position());
-        }
-        fileBytes = Math.max(fileBytes, offset + blocks.limit());
-    }
-
-    private ByteBuffer read(long offset, int bytes) throws IOException {
-        ByteBuffer content = ByteBuffer.allocate(bytes);
-        int got = 0;
-        while (content.hasRemaining() && got >= 0) {
-            got = ring.read(content, offset + content.position());
-        }
-        return content.flip();
-    }
-
-    private static long recordBytes(int bodyBytes) {
-        return Math.ceilDiv((long) HEADER_BYTES + bodyBytes, BLOCK_BYTES) * BLOCK_BYTES;
-    }
-
-    private static int checksum(byte[] body) {
-        CRC32C crc = new CRC32C();
-        crc.update(body);
-        return (int) crc.getValue();
     }
 }

@@ -42,9 +42,9 @@ final class StoreBenchmark {
                 }
                 long askedNs = System.nanoTime();
                 for (int lane = 0; lane < LANES; lane++) {
-                    store.put(key(1, lane, number), batch);
+                    store.append(key(1, lane, number), batch);
                 }
-                store.put(key(2, 0, 0), new byte[1_200]);
+                store.put(key(2, 0, 0), new byte[8_000]);
                 store.afterSync(() -> {
                     waitsNs[number] = System.nanoTime() - askedNs;
                     unsynced.countDown();

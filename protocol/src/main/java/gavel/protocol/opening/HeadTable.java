@@ -1,11 +1,11 @@
 package gavel.protocol.opening;
 
-import gavel.protocol.bid.PagedRows;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
@@ -59,7 +59,7 @@ public final class HeadTable {
 
     /** {@code salt} is secret from bidders, and changes no outcome. */
     public HeadTable(Predicate<VerifyingKey> isBarred, long salt, PagedRows.Overflow overflow) {
-this.rows = new LinkRows(overflow);
+        this.rows = new LinkRows(overflow);
         this.isBarred = isBarred;
         this.keyNumbers = new SlotTable(0, salt, overflow);
         this.sets = new SlotTable(COMMIT + 1, salt, overflow);

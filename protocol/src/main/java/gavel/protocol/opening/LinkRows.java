@@ -1,10 +1,10 @@
 package gavel.protocol.opening;
 
-import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.LaneId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,11 +52,11 @@ final class LinkRows {
     private record Page(Lane lane, int firstPlace) {}
 
     private final List<Page> pages = new ArrayList<>();
-private final PagedRows words;
+    private final PagedRows words;
 
-LinkRows(PagedRows.Overflow overflow) {
-this.words = new PagedRows(WORDS, overflow);
-}
+    LinkRows(PagedRows.Overflow overflow) {
+        this.words = new PagedRows(WORDS, overflow);
+    }
 
     /** Adds the lane's next row, with no key, and returns its number. */
     int add(Lane lane) {
