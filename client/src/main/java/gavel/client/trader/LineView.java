@@ -192,6 +192,8 @@ final class LineView {
                 word.status().filter(_ -> state == State.REVEALED),
                 word.against.filter(_ -> inDoubt),
                 top().filter(top -> stands && view.counts(word) && !top.equals(word) && !firm.equals(top()))
+                        // The same instruction with its true date is no change of the trader's.
+                        .filter(top -> !(top.hasFailed() && top.hasOriginOf(word) && top.saysTheSame(word)))
                         .map(top -> new OwnBid.Change(
                                 top.isWithdrawal(),
                                 top.amount.map(Ask::price),

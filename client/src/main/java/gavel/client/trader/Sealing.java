@@ -7,6 +7,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The one place where a trader's entries are sealed, and where those of its other machines are read back. */
-record Sealing(Cluster cluster, Digest auction, int shard) {
+record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepared>, Entries> signer) {
     private static final int TOGETHER = 64;
     private static final int PRACTICE_RUNS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -40,10 +41,8 @@ record Sealing(Cluster cluster, Digest auction, int shard) {
 
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
         Sealer sealer = new Sealer(cluster, auction);
-        return inRuns(drafts, run -> {
-            List<Sealer.Value> values = values(run, key, terms);
-            return facts(run, writeOnly ? sealer.sealWriteOnly(values, RANDOM) : sealer.seal(values, RANDOM));
-        });
+        return inRuns(
+                drafts, run -> facts(run, signer.apply(sealer.prepare(values(run, key, terms), writeOnly, RANDOM))));
     }
 
     Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {

@@ -4,11 +4,13 @@ import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +50,9 @@ final class Sender {
     /** Answers come on the library's threads, which must not wait for a look. */
     private final Queue<Answer> arrived = new ConcurrentLinkedQueue<>();
 
+    /** What this process has sealed and not yet sent. Sent as they are, they become targets for later bids' links. */
+    private final Map<Digest, Prepared> linkable = new ConcurrentHashMap<>();
+
     Sender(Stores stores, Stores.Store store, Supplier<Bidding> connect) {
         this.stores = stores;
         this.store = store;
@@ -59,6 +65,12 @@ final class Sender {
             bidding = connect.get();
         }
         return bidding;
+    }
+
+    /** Links and signs them. These bytes are the only ones that their slots ever have. */
+    Entries sign(List<Prepared> entries) {
+        entries.forEach(entry -> linkable.put(entry.slot(), entry));
+        return bidding().sign(entries);
     }
 
     /**
@@ -126,14 +138,27 @@ final class Sender {
                                         .getOrDefault(word.id.line(), List.of())
                                         .size()
                                 > 1));
-        byIsChange.forEach((changes, some) -> {
-            Entries entries = Word.bytes(some);
-            Iterator<CompletableFuture<Fate>> fates =
-                    (changes ? bidding().sendChanges(entries) : bidding().send(entries)).iterator();
-            some.forEach(word ->
-                    onTheirWay.put(word, fates.next().thenAccept(fate -> arrived.add(new Answer(word, fate)))));
-        });
+        byIsChange.forEach((changes, some) -> some.stream()
+                .collect(Collectors.groupingBy(word -> linkable.containsKey(word.slot)))
+                .values()
+                .forEach(alike -> {
+                    Iterator<CompletableFuture<Fate>> fates =
+                            dispatch(alike, changes).iterator();
+                    alike.forEach(word ->
+                            onTheirWay.put(word, fates.next().thenAccept(fate -> arrived.add(new Answer(word, fate)))));
+                }));
         return due.stream().map(onTheirWay::get).toList();
+    }
+
+    private List<CompletableFuture<Fate>> dispatch(List<Word> alike, boolean changes) {
+        if (!linkable.containsKey(alike.getFirst().slot)) {
+            return changes
+                    ? bidding().sendChanges(Word.bytes(alike))
+                    : bidding().send(Word.bytes(alike));
+        }
+        List<Prepared> fresh =
+                alike.stream().map(word -> linkable.remove(word.slot)).toList();
+        return changes ? bidding().sendChanges(fresh) : bidding().send(fresh);
     }
 
     /** It looks at intervals, because waking for each answer would take the thread that checks receipts as long again. */

@@ -150,7 +150,8 @@ public final class Trader {
     }
 
     Sealing sealing(Digest auction) {
-        return new Sealing(client.cluster(), auction, shard);
+        return new Sealing(
+                client.cluster(), auction, shard, entries -> sender(auction).sign(entries));
     }
 
     Moment given() {

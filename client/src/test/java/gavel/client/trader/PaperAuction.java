@@ -12,6 +12,7 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
@@ -270,8 +271,8 @@ final class PaperAuction {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
             Words present = setting.view().present();
-            List<Fact.Sealed> sealed =
-                    new Sealing(CLUSTER, present.auction(), 0).seal(planned.drafts(), key, setting.terms(), writeOnly);
+            List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0, Prepared::signed)
+                    .seal(planned.drafts(), key, setting.terms(), writeOnly);
             facts(present.auction()).addAll(sealed);
             List<Word> words = sealed.stream().map(present::add).toList();
             List<Word> all =
@@ -312,7 +313,7 @@ final class PaperAuction {
                         0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
-                        all.addAll(new Sealing(CLUSTER, id, 0).readBack(sent.entry(), keys, listing));
+                        all.addAll(new Sealing(CLUSTER, id, 0, Prepared::signed).readBack(sent.entry(), keys, listing));
                         all.add(receipt);
                     }
                 });
@@ -326,7 +327,7 @@ final class PaperAuction {
                         .flatMap(word -> dating.follow(word).stream())
                         .toList();
                 facts(listing.auction())
-                        .addAll(new Sealing(CLUSTER, listing.auction(), 0)
+                        .addAll(new Sealing(CLUSTER, listing.auction(), 0, Prepared::signed)
                                 .seal(drafts, key, listing.terms().orElseThrow(), writeOnly));
             }
         }

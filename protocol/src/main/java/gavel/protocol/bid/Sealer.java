@@ -11,6 +11,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,11 +19,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Makes one auction's bids, withdrawals and sealed reserves. It does not look for mistakes in them. */
 public record Sealer(Cluster cluster, Digest auction) {
+    /** Enough to fill the vector lanes, and few enough to share a book among processors. */
+    private static final int RUN = 64;
+
     /** An account's key, with the shard that the account lives in. */
     public record Bidder(SigningKey key, int shard) {}
 
@@ -143,10 +149,13 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < values.size(); i++) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
-        Optional<BidKey> last = chain(
-                out.array(),
-                putCiphertexts(out.array(), bidsAmong(values, out.array(), writeOnly, random), random),
-                Optional.empty());
+        Map<Integer, BidKey> keys = new LinkedHashMap<>();
+        inRuns(
+                        bidsAmong(values, out.array(), writeOnly, random),
+                        random,
+                        run -> putCiphertexts(out.array(), run, random))
+                .forEach(keys::putAll);
+        Optional<BidKey> last = chain(out.array(), keys, Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
                 .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
                 .toList();
@@ -157,8 +166,14 @@ public record Sealer(Cluster cluster, Digest auction) {
         Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(commit.array(), 0);
         Unsealed nothing = new Unsealed(0, bidder.shard(), new Content(0, 0), r);
         var _ = chain(commit.array(), putCiphertexts(commit.array(), List.of(nothing), random), last);
-        return new SealedSet(
-                sign(out.array(), Collections.nCopies(values.size(), bidder)), sign(commit.array(), List.of(bidder)));
+        List<Entries> members = inRuns(
+                IntStream.range(0, values.size()).boxed().toList(),
+                random,
+                run -> sign(
+                        Arrays.copyOfRange(
+                                out.array(), run.getFirst() * Entries.SIZE, (run.getLast() + 1) * Entries.SIZE),
+                        Collections.nCopies(run.size(), bidder)));
+        return new SealedSet(Entries.concat(members), sign(commit.array(), List.of(bidder)));
     }
 
     public SealedSet sealSet(List<Value> values, RandomGenerator random) {
@@ -294,6 +309,14 @@ public record Sealer(Cluster cluster, Digest auction) {
             }
         }
         return bids;
+    }
+
+    /** Uses every processor, and keeps the order. A simulation's seeded generator must be drawn in turn, so it gets one thread. */
+    private static <T, R> List<R> inRuns(List<T> all, RandomGenerator random, Function<List<T>, R> work) {
+        List<List<T>> runs = all.stream().gather(Gatherers.windowFixed(RUN)).toList();
+        return (random instanceof SecureRandom ? runs.parallelStream() : runs.stream())
+                .map(work)
+                .toList();
     }
 
     /** A bid whose header has been written at this offset. */
