@@ -66,9 +66,11 @@ final class BookLife {
                 default -> set(folder, random.nextBoolean() ? pick(FAULTS) : Set.of());
             }
             List<String> listed = Player.listed(player.run(pick(machines), "bid list --json"), "state", "acknowledged");
-            assertThat(waits ? Set.of(List.<String>of()) : mayStand)
-                    .as(player::story)
-                    .contains(listed.stream().sorted().toList());
+            if (!(waits && listed.isEmpty())) {
+                assertThat(mayStand)
+                        .as(player::story)
+                        .contains(listed.stream().sorted().toList());
+            }
         }
         again(pick(machines));
         player.deliver(Integer.MAX_VALUE);
@@ -80,7 +82,7 @@ final class BookLife {
         assertThat(mayStand).as(player::story).contains(charged);
     }
 
-    /** There are so few amounts that a book shares many rows with those before it, and leaves them unsent. */
+    /** There are so few amounts that a book shares many rows with those before it. */
     private void set(Path folder, Set<Fault> faults) {
         List<String> rows = Stream.generate(() -> pick(LOTS) + " " + (11 + random.nextInt(2)))
                 .limit(random.nextInt(6))

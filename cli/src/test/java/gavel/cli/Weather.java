@@ -45,6 +45,8 @@ final class Weather implements SocketWatcher {
         UNREAD,
         /** The same until an entry reaches them. Then two of the four do. */
         HALF_READ,
+        /** The same, but then all do. */
+        LATE_READ,
         /** They answer nothing, and entries are held. */
         OUTAGE,
         /** They refuse entries as too late, as a shard does that has its cut while another shard holds up the close. */
@@ -109,8 +111,9 @@ final class Weather implements SocketWatcher {
         if (faults.contains(Fault.STALE)) {
             request.markWithoutQuorum();
         }
-        boolean unread =
-                faults.contains(Fault.UNREAD) || (faults.contains(Fault.HALF_READ) && !(hasEntry && validator <= 2));
+        boolean unread = faults.contains(Fault.UNREAD)
+                || (faults.contains(Fault.LATE_READ) && !hasEntry)
+                || (faults.contains(Fault.HALF_READ) && !(hasEntry && validator <= 2));
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
                 || (unread && address.matches(".*/(account-entries|status).*"))
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));

@@ -13,13 +13,11 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
-import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -71,13 +69,7 @@ final class EntrySearch {
     private volatile long advancedNs = began.stopwatchNs();
 
     /** @param witnesses how many validators must call a key the account's */
-    EntrySearch(
-            Client client,
-            AuctionInfo auction,
-            int shard,
-            SigningKey key,
-            Collection<Digest> knownSlots,
-            int witnesses) {
+    EntrySearch(Client client, AuctionInfo auction, int shard, SigningKey key, SlotPrefixes knownSlots, int witnesses) {
         this.client = client;
         this.cluster = client.cluster();
         this.auction = auction;

@@ -8,7 +8,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.wire.Digest;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,12 +50,12 @@ final class Findings {
 
     private volatile SlotPrefixes known;
 
-    Findings(Digest auction, int shard, int overlap, VerifyingKey asker, Collection<Digest> knownSlots) {
+    Findings(Digest auction, int shard, int overlap, VerifyingKey asker, SlotPrefixes known) {
         this.auction = auction;
         this.shard = shard;
         this.overlap = overlap;
         this.asker = asker;
-        this.known = new SlotPrefixes(knownSlots.stream().mapToLong(SlotPrefixes::prefix));
+        this.known = known;
     }
 
     /** The slots that were known beforehand, and those found. */

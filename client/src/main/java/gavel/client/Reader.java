@@ -11,6 +11,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -317,6 +318,12 @@ public final class Reader {
      */
     public CompletableFuture<FoundEntries> entries(
             AuctionInfo auction, String account, SigningKey key, Collection<Digest> knownSlots, Duration patience) {
+        return entries(auction, account, key, SlotPrefixes.of(knownSlots), patience);
+    }
+
+    /** The same for a caller that keeps its slots' short form between reads. */
+    public CompletableFuture<FoundEntries> entries(
+            AuctionInfo auction, String account, SigningKey key, SlotPrefixes knownSlots, Duration patience) {
         return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, cluster.overlap())
                 .start(patience);
     }
@@ -326,7 +333,7 @@ public final class Reader {
      * cheap hint that {@link #entries} is worth a call.
      */
     public CompletableFuture<Boolean> hasOtherEntries(
-            int validator, AuctionInfo auction, String account, SigningKey key, Collection<Digest> knownSlots) {
+            int validator, AuctionInfo auction, String account, SigningKey key, SlotPrefixes knownSlots) {
         return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, 1).findsAnyAt(validator);
     }
 

@@ -198,7 +198,7 @@ abstract class Placing extends Sending {
                     BidRow.of(outcome.bids()),
                     count(outcome, Plan.Action.PLACE),
                     count(outcome, Plan.Action.REPLACE),
-                    count(outcome, Plan.Action.KEEP) + count(outcome, Plan.Action.REPEAT),
+                    count(outcome, Plan.Action.KEEP),
                     count(outcome, Plan.Action.WITHDRAW),
                     outcome.commit(),
                     outcome.caveats().doubt());

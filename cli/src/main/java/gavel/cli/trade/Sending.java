@@ -113,7 +113,9 @@ abstract class Sending extends TraderAction {
                 .forEach(this::remark);
         Exit exit = tell(outcome.caveats());
         if (amiss.stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
-            note("What is unconfirmed is stored in the folder, and may or may not count. "
+            note((outcome.commit().isPresent()
+                            ? ""
+                            : "What is unconfirmed is stored in the folder, and may or may not count. ")
                     + "Give the same command again: it cannot place a bid twice.");
             return Exit.UNAVAILABLE;
         }

@@ -57,7 +57,7 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
         }
     }
 
-    List<Grid.Line> below() {
+    List<Grid.Line> below(boolean mayBeEmpty) {
         List<Grid.Line> body;
         try (Stream<Grid.Line> lines = grid.lines().get()) {
             body = lines.filter(other -> other.number() > line.number() && !other.isEmpty())
@@ -66,7 +66,7 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
                     .limit(Sheet.MAX_ROWS + 1)
                     .toList();
         }
-        if (body.isEmpty() || body.size() > Sheet.MAX_ROWS) {
+        if ((body.isEmpty() && !mayBeEmpty) || body.size() > Sheet.MAX_ROWS) {
             throw new IllegalArgumentException(
                     body.isEmpty()
                             ? "it has no rows below the header"

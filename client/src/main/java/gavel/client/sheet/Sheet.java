@@ -32,15 +32,25 @@ public record Sheet<T>(List<T> rows) {
      *
      * @param required each is a column, or a choice such as "reserve or quantity"
      * @param passed the other columns of a table that Gavel writes, so that it can be edited and read again
+     * @param mayBeEmpty whether a header with no rows means something
      */
-    public record Layout<T>(List<String> required, List<String> optional, List<String> passed, Function<Row, T> read) {
+    public record Layout<T>(
+            List<String> required,
+            List<String> optional,
+            List<String> passed,
+            boolean mayBeEmpty,
+            Function<Row, T> read) {
+        public Layout(List<String> required, List<String> optional, List<String> passed, Function<Row, T> read) {
+            this(required, optional, passed, false, read);
+        }
+
         public Layout(List<String> required, List<String> optional, Function<Row, T> read) {
             this(required, optional, List.of(), read);
         }
 
         /** The same columns, read into something else. */
         public <U> Layout<U> reading(Function<Row, U> other) {
-            return new Layout<>(required, optional, passed, other);
+            return new Layout<>(required, optional, passed, mayBeEmpty, other);
         }
 
         /** Throws an IllegalArgumentException, which is {@link Mistakes} if rows are at fault. */
@@ -110,7 +120,7 @@ public record Sheet<T>(List<T> rows) {
                 throw new IllegalArgumentException("it has two columns named " + heading);
             }
         }
-        List<Grid.Line> lines = header.below();
+        List<Grid.Line> lines = header.below(layout.mayBeEmpty());
         List<Grid.Line> titles = header.above();
         Stream.of(titles, List.of(header.line()), lines)
                 .flatMap(List::stream)

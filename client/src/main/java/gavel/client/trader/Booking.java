@@ -137,7 +137,7 @@ final class Booking {
         }
     }
 
-    /** Whether its last word stands, and nothing is known that could yet take its place. Any other line is sent. */
+    /** Whether its last word stands, and nothing is known that could yet take its place.  */
     private boolean isSettled(LineView line) {
         return timing.read() && line.highest().equals(line.firm()) && !line.isUntimed();
     }
@@ -147,15 +147,10 @@ final class Booking {
         planner.depositFor(wish).ifPresent(deposit -> {
             Optional<Ask> ask = Optional.of(wish.ask());
             Optional<Word> same = line.firm().filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit));
-            long mark = planner.mark(wish.lot(), wish.reference());
-            boolean stands =
-                    isSettled(line) && same.filter(firm -> firm.mark == mark).isPresent();
-            if (!stands) {
-                stage(line, ask, deposit, mark, wish.reference());
-            }
-            Action action = stands
-                    ? Action.REPEAT
-                    : same.isPresent() ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
+            // An unchanged row is sealed too, to override an earlier change that no read shows yet.
+            stage(line, ask, deposit, planner.mark(wish.lot(), wish.reference()), wish.reference());
+            Action action =
+                    same.isPresent() ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
             List<Slip> slips = same.isPresent() ? List.of() : planner.slips(wish, deposit);
             steps.put(
                     row,

@@ -87,7 +87,14 @@ final class Command {
             dateOnceRead(stored, read.answer());
         }
         Outcome outcome = deliver(stored);
-        return needsRenewal(stored, request, outcome) ? renew(stored.auction(), request, outcome) : outcome;
+        Outcome renewed = needsRenewal(stored, request, outcome)
+                ? giveAgain(stored.auction(), Renewal.pinned(request, outcome))
+                        .map(second -> Renewal.merged(request, outcome, second))
+                        .orElse(outcome)
+                : outcome;
+        return reading.shortfall().isPresent() && request instanceof Request.Withdraw(List<BidName> names)
+                ? Renewal.withStrays(stored.auction().present(), names, renewed, again -> giveAgain(addressed, again))
+                : renewed;
     }
 
     /** Sends the folder's own last words that have no receipt or no date. It reads first only if it has to. */
@@ -151,7 +158,7 @@ final class Command {
         return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
     }
 
-    /** Without a read a book sends every row, and may miss a bid that it should withdraw. So it waits as long as it can. */
+    /** Without a read a book may miss a bid that it should withdraw. So it waits as long as it can. */
     private static Duration untilNearClose(OwnAuction auction) {
         return Collections.max(List.of(left(auction).minus(NEAR_CLOSE), brief(auction)));
     }
@@ -227,16 +234,15 @@ final class Command {
                 && auction.look(view -> stored.sealed().stream().anyMatch(word -> !view.counts(word)));
     }
 
-    /** Gives the request once more, dated when it was first given, for the very bids that it meant then. */
-    private Outcome renew(OwnAuction addressed, Request request, Outcome first) {
+    /** Gives a request once more, dated when it was first given. It is empty if nothing could be sent. */
+    private Optional<Outcome> giveAgain(OwnAuction addressed, Request request) {
         try {
-            Request pinned = Renewal.pinned(request, first);
-            Read read = read(addressed, pinned, false);
-            Stored stored = store(read.auction(), pinned, read.soFar());
-            return stored.planned().isClean() ? Renewal.merged(request, first, deliver(stored)) : first;
+            Read read = read(addressed, request, false);
+            Stored stored = store(read.auction(), request, read.soFar());
+            return Optional.of(stored).filter(it -> it.planned().isClean()).map(this::deliver);
         } catch (ClusterException | IllegalArgumentException | UncheckedIOException _) {
             // The first entries are stored, and their verdicts say that they are not confirmed.
-            return first;
+            return Optional.empty();
         }
     }
 

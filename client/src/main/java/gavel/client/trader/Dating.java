@@ -42,15 +42,28 @@ final class Dating {
         if (!word.isUntimed() || !line.all().contains(word) || (view.counts(word) && word.hasFailed())) {
             return false;
         }
-        Reach reach = word.origin().unread().orElseThrow().reach();
+        // It has taken the place of the undated words beneath it, so it must also override what they were meant to.
+        List<Word> absorbed = line.below(word).takeWhile(Word::isUntimed).toList();
         return view.takesChanges()
                 && line.above(word)
-                        .allMatch(unseen -> !unseen.isOwn()
-                                && switch (reach) {
-                                    case NOTHING -> false;
-                                    case ITS_BID -> !unseen.isWithdrawal() && line.continues(word, unseen);
-                                    case ITS_LINE -> true;
-                                });
+                        .allMatch(unseen -> !unseen.wasSeenWhenSealed()
+                                && (reaches(line, word, unseen)
+                                        || absorbed.stream()
+                                                .anyMatch(earlier ->
+                                                        reaches(line, earlier, unseen) && isAfter(earlier, unseen))));
+    }
+
+    private static boolean reaches(LineView line, Word word, Word unseen) {
+        return switch (word.origin().unread().orElseThrow().reach()) {
+            case NOTHING -> false;
+            case ITS_BID -> !unseen.isWithdrawal() && line.continues(word, unseen);
+            case ITS_LINE -> true;
+        };
+    }
+
+    private static boolean isAfter(Word undated, Word other) {
+        return other.precedence.revision()
+                < Revision.at(undated.origin().unread().orElseThrow().dateNs()).value();
     }
 
     /** Whether any read that began after it was stored would have it sealed again, if that showed nothing new. */

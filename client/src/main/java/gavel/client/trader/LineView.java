@@ -28,12 +28,10 @@ final class LineView {
 
     private final Optional<Word> firm;
 
-    LineView(View view, LineId id, List<Word> unsorted) {
+    LineView(View view, LineId id, List<Word> highestFirst) {
         this.view = view;
         this.id = id;
-        this.words = unsorted.size() < 2
-                ? unsorted
-                : unsorted.stream().sorted(view.order().reversed()).toList();
+        this.words = highestFirst;
         this.firm = words.stream()
                 .filter(word -> view.counts(word) && word.isProven())
                 .findFirst();
@@ -140,6 +138,7 @@ final class LineView {
     Optional<Word> shown() {
         // Before 4.0.0 a change without funds left the bid below it standing, so the result is asked first.
         return words.stream()
+                .takeWhile(_ -> view.present().hasRows())
                 .filter(word -> word.status()
                         .filter(status -> status == Status.WON || status == Status.LOST)
                         .isPresent())
@@ -208,7 +207,9 @@ final class LineView {
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
             return State.REVEALED;
         }
-        int position = Collections.binarySearch(words, word, view.order().reversed());
+        int position = top().equals(Optional.of(word))
+                ? 0
+                : Collections.binarySearch(words, word, view.order().reversed());
         if (position < 0) {
             return State.EXCLUDED;
         }
@@ -277,15 +278,13 @@ final class LineView {
     private Optional<Rank> tieRank(Word standing) {
         List<Word> proven = words.stream()
                 .filter(word -> view.counts(word) && word.isProven())
+                .takeWhile(standing::saysTheSame)
                 .toList();
         int earliest = LineRules.tieEntry(
                 new Downwards(proven),
                 proven.indexOf(standing),
-                entry -> proven.get(entry)
-                        .amount
-                        .filter(ask -> standing.amount.equals(Optional.of(ask)))
-                        .map(ask -> ask.price().cents())
-                        .orElse(Amounts.UNOPENABLE));
+                entry ->
+                        proven.get(entry).amount.map(ask -> ask.price().cents()).orElse(Amounts.UNOPENABLE));
         return proven.get(earliest).rank();
     }
 

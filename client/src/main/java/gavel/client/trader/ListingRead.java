@@ -7,8 +7,8 @@ import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.ledger.Stage;
-import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         });
     }
 
-    private List<Digest> knownSlots() {
+    private SlotPrefixes knownSlots() {
         return trader.stores.look(() -> store().words().slots());
     }
 

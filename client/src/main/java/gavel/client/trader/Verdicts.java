@@ -135,9 +135,16 @@ final class Verdicts {
         List<Word> unseen = view.line(word.id)
                 .below(word)
                 .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
-                .filter(Word::isProven)
+                .filter(old -> old.isProven() && !old.hasOriginOf(word))
                 .toList();
-        if (unseen.isEmpty() || unseen.getFirst().saysTheSame(word)) {
+        LineView line = view.line(word.id);
+        boolean wereWithdrawn = line.below(word)
+                .filter(old -> step.latest().equals(Optional.of(old.slot)))
+                .limit(1)
+                .anyMatch(seen -> seen.isUntimed()
+                        && seen.isWithdrawal()
+                        && unseen.stream().allMatch(old -> !old.isWithdrawal() && line.continues(seen, old)));
+        if (unseen.isEmpty() || wereWithdrawn || unseen.getFirst().saysTheSame(word)) {
             return Optional.empty();
         }
         boolean another = step.action() == Action.PLACE

@@ -38,11 +38,10 @@ final class View {
      *
      * @param voided the lines that its {@link #isVoid void} words made
      */
-    private record Lot(
-            Map<Line, LineView> lines,
-            Map<Line, LineView> voided,
-            Map<Long, String> references,
-            Map<String, Set<Long>> marks) {}
+    private record Lot(Map<Line, LineView> lines, Map<Line, LineView> voided) {}
+
+    /** The references on one lot whose text the folder has. */
+    private record Names(Map<Long, String> references, Map<String, Set<Long>> marks) {}
 
     private record Secrets(Terms terms, VerifyingKey key, KeySecrets secrets) {}
 
@@ -52,6 +51,7 @@ final class View {
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
+    private final Map<String, Names> names = new HashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
     /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */
@@ -261,12 +261,14 @@ final class View {
 
     /** Empty if it has none, or only another folder has the text. */
     String reference(Word word) {
-        return word.reference.isEmpty() ? lot(word.id.lot()).references().getOrDefault(word.mark, "") : word.reference;
+        return word.reference.isEmpty() && word.mark != Entries.NO_MARK
+                ? names(word.id.lot()).references().getOrDefault(word.mark, "")
+                : word.reference;
     }
 
     /** The marks that a reference can have on a lot. A copy keeps the mark of the listing where the bid was first placed. */
     Set<Long> marks(String lot, String reference) {
-        Set<Long> marks = new HashSet<>(lot(lot).marks().getOrDefault(reference, Set.of()));
+        Set<Long> marks = new HashSet<>(names(lot).marks().getOrDefault(reference, Set.of()));
         secrets.stream()
                 .filter(it -> it.terms().lot(lot).isPresent())
                 .forEach(it -> marks.add(it.secrets().mark(it.terms().position(lot), reference)));
@@ -298,17 +300,31 @@ final class View {
 
     private Lot lot(String name) {
         return lots.computeIfAbsent(name, _ -> {
+            if (listings.size() == 1 && present().isAllUnder(key) && !present().isWithdrawn(name)) {
+                // Nothing is void and the words are in order, so a line's past costs nothing until it is looked at.
+                Map<Line, LineView> lines = new LinkedHashMap<>();
+                present()
+                        .on(name)
+                        .forEach((line, words) -> lines.put(line, new LineView(this, words.getFirst().id, words)));
+                return new Lot(lines, Map.of());
+            }
             // The trader was told that a refused word never counts, so a postponement does not bring it back.
             List<Word> words = listings.stream()
                     .flatMap(listing -> listing.on(name).values().stream().flatMap(List::stream))
                     .filter(word -> age(word) == 0 || isVoid(word) || !word.wasRefusedForItself())
                     .toList();
-            Lot lot = new Lot(
+            return new Lot(
                     lines(words.stream().filter(word -> !isVoid(word))),
-                    lines(words.stream().filter(this::isVoid)),
-                    new HashMap<>(),
-                    new HashMap<>());
-            for (Word word : words) {
+                    lines(words.stream().filter(this::isVoid)));
+        });
+    }
+
+    private Names names(String name) {
+        return names.computeIfAbsent(name, _ -> {
+            Names lot = new Names(new HashMap<>(), new HashMap<>());
+            for (Word word : Stream.concat(on(name).stream(), voidOn(name).stream())
+                    .flatMap(line -> line.all().stream())
+                    .toList()) {
                 if (word.mark != Entries.NO_MARK && !word.reference.isEmpty()) {
                     lot.references().put(word.mark, word.reference);
                     lot.marks()
@@ -323,7 +339,12 @@ final class View {
     private Map<Line, LineView> lines(Stream<Word> words) {
         Map<Line, LineView> lines = new LinkedHashMap<>();
         words.collect(Collectors.groupingBy(word -> word.id, LinkedHashMap::new, Collectors.toList()))
-                .forEach((id, some) -> lines.put(id.line(), new LineView(this, id, some)));
+                .forEach((id, some) -> lines.put(
+                        id.line(),
+                        new LineView(
+                                this,
+                                id,
+                                some.stream().sorted(order().reversed()).toList())));
         return lines;
     }
 }

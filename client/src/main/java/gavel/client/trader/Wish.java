@@ -61,6 +61,7 @@ public record Wish(
             FILE.required(),
             Stream.concat(FILE.optional().stream(), Stream.of("state")).toList(),
             LISTED,
+            true,
             row -> {
                 var _ = row.note("state", Wish::unended);
                 return FILE.read().apply(row);

@@ -79,6 +79,11 @@ final class Word {
         return sealed.isPresent();
     }
 
+    /** Whether this folder has had it on its line from the start. A book of its own may have been committed unseen. */
+    boolean wasSeenWhenSealed() {
+        return isOwn() && !isInSet();
+    }
+
     Origin origin() {
         return sealed.map(Fact.Sealed::origin).orElse(Origin.ELSEWHERE);
     }

@@ -6,9 +6,9 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Precedence;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.tally.Status;
@@ -17,7 +17,6 @@ import gavel.wire.Domain;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -51,7 +50,10 @@ final class Words {
     private Optional<Fact.Read> lastRead = Optional.empty();
     private int completeAt = -1;
     private boolean old;
-    private Set<Digest> oldSlots = Set.of();
+    private boolean hasRows;
+    private SlotPrefixes slots = SlotPrefixes.NONE;
+    private final List<Digest> newSlots = new ArrayList<>();
+    private final Set<VerifyingKey> keys = new HashSet<>();
     private int unshown;
 
     // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
@@ -123,13 +125,22 @@ final class Words {
         return bySlot.values();
     }
 
-    List<Digest> slots() {
-        return Stream.concat(
-                        Stream.of(bySlot.values(), sets.staged(), sets.commits())
-                                .flatMap(Collection::stream)
-                                .map(word -> word.slot),
-                        oldSlots.stream())
-                .toList();
+    SlotPrefixes slots() {
+        if (!newSlots.isEmpty()) {
+            slots = slots.plus(SlotPrefixes.of(newSlots));
+            newSlots.clear();
+        }
+        return slots;
+    }
+
+    /** Whether every word has this key, and none has been put out. */
+    boolean isAllUnder(Optional<VerifyingKey> key) {
+        return voided.isEmpty() && keys.stream().allMatch(used -> key.equals(Optional.of(used)));
+    }
+
+    /** Whether any word's row is known. */
+    boolean hasRows() {
+        return hasRows;
     }
 
     Collection<Word> unproven() {
@@ -139,7 +150,7 @@ final class Words {
     /** Those that lack their date, unless this folder has sealed a higher one on their line. */
     Collection<Word> untimed() {
         untimed.removeIf(word -> on(word.id.lot()).getOrDefault(word.id.line(), List.of()).stream()
-                .anyMatch(other -> other.isOwn() && other.precedence.overrides(word.precedence)));
+                .anyMatch(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence)));
         return untimed;
     }
 
@@ -161,24 +172,23 @@ final class Words {
         return Stream.of(reference, "").flatMap(text -> lotsByReference.getOrDefault(text, Set.of()).stream());
     }
 
+    /** Each line's words, highest first. */
     Map<Line, List<Word>> on(String lot) {
         return byLot.getOrDefault(lot, Map.of());
     }
 
     /** The most that the line can hold, whichever of its entries in doubt arrive. */
     long heldCents(LineId id) {
-        List<Word> words = on(id.lot()).getOrDefault(id.line(), List.of()).stream()
-                .filter(word -> !word.isVoided() && !word.hasFailed())
-                .toList();
-        Optional<Precedence> firm = words.stream()
-                .filter(Word::isProven)
-                .map(word -> word.precedence)
-                .max(Comparator.naturalOrder());
-        return words.stream()
-                .filter(word -> firm.isEmpty() || !firm.get().overrides(word.precedence))
-                .mapToLong(word -> word.deposit.cents())
-                .max()
-                .orElse(0);
+        long cents = 0;
+        for (Word word : on(id.lot()).getOrDefault(id.line(), List.of())) {
+            if (!word.isVoided() && !word.hasFailed()) {
+                cents = Math.max(cents, word.deposit.cents());
+                if (word.isProven()) {
+                    break;
+                }
+            }
+        }
+        return cents;
     }
 
     /** What each of the lot's lines asks for, by the highest of these words that can count. */
@@ -186,7 +196,7 @@ final class Words {
         Map<Line, Optional<Ask>> asks = new HashMap<>();
         on(lot).forEach((line, words) -> words.stream()
                 .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
-                .max(Comparator.comparing(word -> word.precedence))
+                .findFirst()
                 .ifPresent(word -> asks.put(line, word.amount)));
         return asks;
     }
@@ -226,6 +236,7 @@ final class Words {
                 learn(slot, word -> word.against = word.hasFailed() ? word.against : Optional.of(reason));
             case Fact.Revealed revealed ->
                 learn(revealed.slot(), word -> {
+                    hasRows = true;
                     word.excluded = revealed.row().status() == Status.INCOMPLETE;
                     word.revealed = Optional.of(revealed).filter(_ -> !word.excluded);
                     word.receipt = word.receipt.filter(_ -> !word.excluded);
@@ -263,8 +274,9 @@ final class Words {
     /** Takes what an earlier release stored, which is only shown. */
     void add(OldBids bids) {
         bids.all().forEach(this::add);
-        oldSlots = Set.copyOf(bids.slots());
-        old = !oldSlots.isEmpty();
+        newSlots.addAll(bids.slots());
+        old = !bids.slots().isEmpty();
+        hasRows |= old;
         completeAt = bids.isComplete() ? bySlot.size() : completeAt;
     }
 
@@ -304,6 +316,7 @@ final class Words {
                     new LineId(lot, entry.line(0, slot)),
                     entry.precedence(0, slot),
                     entry.isCommit(0) ? Entries.NO_MARK : entry.mark(0));
+            newSlots.add(slot);
             (fresh.isInSet() ? sets.add(fresh) : List.of(fresh)).forEach(this::index);
             return fresh;
         });
@@ -322,9 +335,14 @@ final class Words {
 
     private void index(Word word) {
         bySlot.put(word.slot, word);
-        byLot.computeIfAbsent(word.id.lot(), _ -> new LinkedHashMap<>(2))
-                .computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1))
-                .add(word);
+        keys.add(word.entry.key(0));
+        List<Word> line = byLot.computeIfAbsent(word.id.lot(), _ -> new LinkedHashMap<>(2))
+                .computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
+        int position = 0;
+        while (position < line.size() && line.get(position).precedence.overrides(word.precedence)) {
+            position++;
+        }
+        line.add(position, word);
         changed.add(word.id);
         if (!word.isProven()) {
             unproven.add(word);

@@ -168,4 +168,22 @@ class DatingTest {
         main.send(Way.UNREAD, withdraw("a"));
         assertThat(main.alerts).singleElement().asString().contains("new bid of 50.00");
     }
+
+    @Test
+    void aWithdrawalOfABidThatWasOnlyRepricedRaisesNoAlert() {
+        other.send(replace("a", 190));
+        assertThat(verdicts(main.send(Way.UNREAD, withdraw("a")))).containsExactly(Verdict.DONE);
+        assertThat(main.alerts).isEmpty();
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aNewBidOverridesWhatTheUndatedWithdrawalBeforeItWasMeantTo() {
+        other.send(replace("a", 190));
+        main.send(Way.OUTAGE, withdraw("a"));
+        assertThat(verdicts(main.send(Way.UNREAD, place(wish("north", 50, "b")))))
+                .containsExactly(Verdict.DONE);
+        assertThat(main.alerts).isEmpty();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }

@@ -19,6 +19,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -129,7 +130,7 @@ class RefillingTest {
             AuctionInfo info = network.client().reader().auction("open").join();
             assertThat(network.client()
                             .reader()
-                            .hasOtherEntries(LAST, info, "anna", ANNA, List.of())
+                            .hasOtherEntries(LAST, info, "anna", ANNA, SlotPrefixes.NONE)
                             .join())
                     .isTrue();
         }

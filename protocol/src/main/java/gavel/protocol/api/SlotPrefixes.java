@@ -4,6 +4,7 @@ import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -24,6 +25,14 @@ public final class SlotPrefixes {
                 .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
                 .mapToLong(i -> sorted[i])
                 .toArray();
+    }
+
+    private SlotPrefixes(long[] sorted) {
+        this.prefixes = sorted;
+    }
+
+    public static SlotPrefixes of(Collection<Digest> slots) {
+        return new SlotPrefixes(slots.stream().mapToLong(SlotPrefixes::prefix));
     }
 
     public static long prefix(Digest slot) {
@@ -53,11 +62,26 @@ public final class SlotPrefixes {
     }
 
     public SlotPrefixes plus(LongStream more) {
-        return new SlotPrefixes(LongStream.concat(Arrays.stream(prefixes), more));
+        return plus(new SlotPrefixes(more));
     }
 
+    /** Merges, so that a few more cost a large account one copy and no sort. */
     public SlotPrefixes plus(SlotPrefixes more) {
-        return plus(Arrays.stream(more.prefixes));
+        long[] merged = new long[size() + more.size()];
+        int count = 0;
+        int from = 0;
+        for (long prefix : more.prefixes) {
+            int found = Arrays.binarySearch(prefixes, from, size(), prefix);
+            if (found < 0) {
+                int before = -found - 1 - from;
+                System.arraycopy(prefixes, from, merged, count, before);
+                from += before;
+                count += before;
+                merged[count++] = prefix;
+            }
+        }
+        System.arraycopy(prefixes, from, merged, count, size() - from);
+        return new SlotPrefixes(Arrays.copyOf(merged, count + size() - from));
     }
 
     public SlotPrefixes within(BitSet groups) {

@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Times whole books of megawatt bids, from a running program and from the command line, on four validators on this machine.
+# Arguments: rows in a book (10000), and books from the program (5). Build first, with ./gavel --version.
+set -euo pipefail
+rows=${1:-10000}
+books=${2:-5}
+root=$(cd "$(dirname "$0")/.." && pwd)
+installed=${GAVEL_INSTALLED:-$root/target/gavel}
+work=$(mktemp -d)
+cd "$work"
+export GAVEL_CLUSTER=$work/gavel-cluster
+gavel() { "$installed/bin/gavel" "$@"; }
+trap 'gavel cluster down >/dev/null; rm -r "$work"' EXIT
+
+{
+  gavel cluster up --validators 4
+  gavel prepare
+  for account in warm program command; do
+    gavel account create $account >key.csv
+    gavel exchange enrol key.csv
+  done
+  printf '%s\n' account,amount {warm,program,command},1000000000 >funds.csv
+  gavel exchange credit funds.csv --reference funds
+  printf '%s\n' account,bids "program,$((rows * books + rows))" {warm,command},400000 >allowances.csv
+  gavel exchange allow allowances.csv
+  printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
+  gavel exchange list lots.csv --name day --close +1h --collateral limit
+} >setup.log 2>&1 || { cat setup.log; exit 1; }
+
+from_program() {
+  "$JAVA_HOME/bin/java" "@$installed/libexec/common.options" --add-modules=jdk.incubator.vector ${PROGRAM_OPTS:-} \
+    "-Djava.library.path=$installed/native:$installed/native/META-INF/native" -cp "$installed/lib/*" \
+    "$root/benchmarks/BookSpeed.java" gavel-cluster/validator-1/cluster.json "$1" day "$2" "$3" | xargs
+}
+
+from_command_line() {
+  awk -v rows="$rows" -v seed=$RANDOM 'BEGIN { srand(seed); print "lot,amount,quantity,reference"
+    for (i = 0; i < rows; i++) printf "lot-%d,%.2f,%d,r%d\n", i % 2000, rand() * 100, 1 + rand() * 50, i }' >book.csv
+  local start=$(date +%s%3N)
+  GAVEL_JAVA_OPTS=${COMMAND_OPTS:-} gavel bid set book.csv --account "$1" --auction day >/dev/null
+  echo $(($(date +%s%3N) - start))
+}
+
+# Validators that have run all day are not cold.
+from_program warm 10000 3 >/dev/null
+echo "program, ms a book: $(from_program program "$rows" "$books")"
+echo "command line, ms a book:" $(for _ in 1 2 3; do from_command_line command; done)
+echo "command line after the program's books, ms: $(from_command_line program)"
