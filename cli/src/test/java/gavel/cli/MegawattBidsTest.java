@@ -69,7 +69,9 @@ class MegawattBidsTest {
     void aCurveIsCarriedOverAndAnotherQuantityIsAnotherBid() {
         list("deposit");
         gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base");
-        gives(0, "bid place hour 5 --quantity 20 --deposit 500");
+        assertThat(gives(0, "bid send " + venue.file("lot,amount,quantity,deposit\nhour,5,20,500"))
+                        .err())
+                .contains("other steps, such as 10 MW at 5.00");
         gives(0, "bid place hour 5 --quantity 30 --deposit 500");
         assertThat(gives(0, "bid place hour 5 --quantity 30 --deposit 500").err())
                 .contains("not placed twice");
