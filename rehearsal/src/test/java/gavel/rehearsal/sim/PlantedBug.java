@@ -305,22 +305,22 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             4,
                             17)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
-            bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1)
+            bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1, 3)
                     .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
             bug(
                             "a link to a place that no receipt names",
                             "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")",
-                            1)
+                            1, 3)
                     .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
-            bug("a link that counts to another key's bid", LINK_MISJUDGED, 1)
+            bug("a link that counts to another key's bid", LINK_MISJUDGED, 6, 23)
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
-            bug("a badly signed link that counts", LINK_MISJUDGED, 1)
+            bug("a badly signed link that counts", LINK_MISJUDGED, 44, 76)
                     .in("protocol.opening.HeadTable", "&& checked.wellSigned().get(index)", ""),
-            bug("the link that came first decides", MISLED, 1)
+            bug("the link that came first decides", MISLED, 3, 29)
                     .in("protocol.opening.HeadTable", "rival == NONE || rows.isBefore(row, rival)", "rival == NONE"),
-            bug("a link that is lost if it comes before its target", MISLED, 1)
+            bug("a link that is lost if it comes before its target", MISLED, 21, 22)
                     .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
-            bug("a hold that misses heads", ALL_OPEN_OR_NONE, 1)
+            bug("a hold that misses heads", ALL_OPEN_OR_NONE, 1, 3)
                     .in("core.opening.Attempt", "parts.heads().needless(state.id)", "new Places(new byte[] {-1, -1})")
                     .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
             bug("one voucher too few", FORGERY_COUNTS, 9, 44)
