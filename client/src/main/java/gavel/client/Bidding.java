@@ -49,7 +49,7 @@ public final class Bidding {
         this.shard = shard;
         this.links = client.links(shard);
         this.errands = new HttpErrands(client, auction, closeNs, shard);
-        this.linked = new LinkedSends(links.loop()::execute);
+        this.linked = new LinkedSends(links.loop());
         links.loop().execute(() -> links.expect(closeNs));
     }
 

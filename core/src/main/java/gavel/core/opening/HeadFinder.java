@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadFinder {
     @FunctionalInterface
     interface Listener {
-        /** @param stricter whether a combination that did {@link Chunks#fits fit} may no longer do so */
+        /** {@code stricter} says whether a combination that did {@link Chunks#fits fit} may no longer do so */
         void onHeads(boolean stricter);
     }
 

@@ -36,7 +36,10 @@ final class Arbitrary {
 
     Arbitrary(Dice dice) {
         this.dice = dice;
-        List<Bid> bids = new Market(CLUSTER, dice).roughSale("arbitrary", 1, 12).bids().stream().filter(bid -> !bid.isRetired()).toList();
+        List<Bid> bids = new Market(CLUSTER, dice)
+                .roughSale("arbitrary", 1, 12).bids().stream()
+                        .filter(bid -> !bid.isRetired())
+                        .toList();
         this.special = Map.ofEntries(
                 Map.entry(int.class, () -> (int) number()),
                 Map.entry(Integer.class, () -> (int) number()),

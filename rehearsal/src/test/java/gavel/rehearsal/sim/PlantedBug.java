@@ -310,7 +310,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a link to a place that no receipt names",
                             "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")",
-                            1, 3)
+                            1,
+                            3)
                     .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
             bug("a link that counts to another key's bid", LINK_MISJUDGED, 6, 23)
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
