@@ -69,9 +69,12 @@ test("revisions and further lines are Java's", () => {
   for (const { timeNs, revision } of vectors.revisions) {
     assert.equal(gavel.revisionAt(Number(BigInt(timeNs) / 1_000_000n)), revision);
   }
-  for (const { lot, amount, reference, twin, line } of vectors.furtherLines) {
+  for (const { lot, amount, megawatts, reference, twin, line } of vectors.furtherLines) {
     const sealer = sealerWith();
-    assert.equal(sealer.furtherLineFrom(sealer.auction, { lot, amountCents: cents(amount), reference }, twin), line);
+    assert.equal(
+      sealer.furtherLineFrom(sealer.auction, { lot, amountCents: cents(amount), megawatts, reference }, twin),
+      line,
+    );
   }
 });
 

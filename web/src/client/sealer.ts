@@ -156,9 +156,14 @@ export class Sealer {
   }
 
   /** What `Client.furtherLine` gives if `first` is the first listing that had the lot, and `lot` its position there. */
-  furtherLineFrom(first: Hex, { lot, amountCents, reference = "" }: Omit<Draft, "depositCents">, twin: number): Line {
+  furtherLineFrom(
+    first: Hex,
+    { lot, amountCents, megawatts, reference = "" }: Omit<Draft, "depositCents">,
+    twin: number,
+  ): Line {
     const words = [int.encode(lot), money.encode(amountCents), text.encode(reference), int.encode(twin)];
-    return hash("further-line", this.#seed, first, ...words).slice(0, 32);
+    const quantity = megawatts ? [int.encode(megawatts)] : [];
+    return hash("further-line", this.#seed, first, ...words, ...quantity).slice(0, 32);
   }
 
   /** A signed question about the account's entries. */

@@ -57,7 +57,7 @@ class LineVectorsTest {
     /** The time is text, since it is beyond a JavaScript number. */
     record Dated(String timeNs, long revision) {}
 
-    record Further(int lot, Money amount, String reference, int twin, Line line) {}
+    record Further(int lot, Money amount, Optional<Integer> megawatts, String reference, int twin, Line line) {}
 
     /** {@code random} is what sealing draws, in order: 32 bytes for the salt, 64 for a write-only r, and 64 for s. */
     record Sealed(
@@ -131,7 +131,7 @@ class LineVectorsTest {
                         .mapToObj(timeNs -> new Dated(
                                 Long.toString(timeNs), Revision.at(timeNs).value()))
                         .toList(),
-                List.of(further, further(2, AMOUNT, "süd/7", 1), further(0, Money.MAX, "", 0)),
+                List.of(further, further(2, AMOUNT, "süd/7", 1), further(0, Money.MAX, "", 0), new Further(2, AMOUNT, Optional.of(673), "a", 1, secrets.furtherLine(2, AMOUNT, 673, "a", 1))),
                 List.of(
                         sealed(2, Line.FIRST, now, "", Optional.of(AMOUNT), false),
                         sealed(2, further.line(), now, "süd/7", Optional.of(AMOUNT), false),
@@ -173,7 +173,7 @@ class LineVectorsTest {
     }
 
     private Further further(int lot, Money amount, String reference, int twin) {
-        return new Further(lot, amount, reference, twin, secrets.furtherLine(lot, amount, reference, twin));
+        return new Further(lot, amount, Optional.empty(), reference, twin, secrets.furtherLine(lot, amount, reference, twin));
     }
 
     private Sealed sealed(
