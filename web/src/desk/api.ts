@@ -39,7 +39,11 @@ export interface OwnBid {
   lot: string;
   /** With the lot, it names the bid through all its changes. */
   line: string;
+  /** With a quantity, it is the price for each MWh. */
   amount?: string;
+  quantity?: number;
+  /** The MW that it won. */
+  filled?: number;
   deposit: string;
   reference: string;
   state: "unconfirmed" | "refused" | "acknowledged" | "replaced" | "withdrawn" | "waiting" | "revealed" | "excluded";
@@ -62,12 +66,15 @@ export interface Statement {
   bids: OwnBid[];
   /** The amounts that they had before. */
   earlier: OwnBid[];
+  /** Under a credit limit, the most that the bids could be charged. */
+  exposure?: string;
   caveats: Caveats;
 }
 
 export interface Row {
   lot: string;
   amount?: string;
+  quantity?: string;
   deposit?: string;
   reference?: string;
   line?: string;
@@ -78,7 +85,7 @@ export interface Row {
 
 /** One instruction. For `again` the rows are the bids to leave out. */
 export interface Form {
-  kind: "place" | "replace" | "withdraw" | "again";
+  kind: "place" | "book" | "replace" | "withdraw" | "again";
   rows: Row[];
   /** The ids of the slips that the trader means. */
   allow?: string[];
@@ -98,6 +105,7 @@ export interface Step {
   from?: OwnBid;
   latest?: Hex;
   amount?: string;
+  quantity?: number;
   deposit: string;
   beside: OwnBid[];
   slips: Slip[];
@@ -108,6 +116,8 @@ export interface Plan {
   steps: Step[];
   mistakes: string[];
   doubt?: string;
+  /** That of all the bids afterwards. */
+  exposure?: string;
 }
 
 export type Verdict = "done" | "unconfirmed" | "refused" | "overridden" | "passed_over" | "waiting" | "left_out";
@@ -118,10 +128,25 @@ export interface Outcome {
   caveats: Caveats;
 }
 
-export interface Won {
-  slot: Hex;
-  lot: string;
+export interface Lot {
+  name: string;
+  /** The lot is divisible if this has a quantity. */
+  product?: { quantity?: number; minutes: number; deliveryStart?: string; border?: string };
+}
+
+export interface Listing {
+  rules?: { collateral: "deposit" | "limit" };
+  lots: Lot[];
+}
+
+/** What the account won on one lot. The MW are 0 if the lot is sold whole. */
+export interface Award {
+  lot: Lot;
   price: string;
+  askedMw: number;
+  wonMw: number;
+  charge: string;
+  bids: { slot: Hex }[];
 }
 
 export interface Progress {
@@ -154,7 +179,8 @@ export const waits = ({ state }: OwnBid) => state === "waiting";
 /** A slot still names its bid after a replacement, and unlike a line it never names a new bid that has taken its place. */
 export const nameOf = ({ lot, line, slot }: OwnBid): Row => ({ lot, line, slot });
 export const subjectOf = ({ lot, line, from }: Step): Row => (from ? nameOf(from) : { lot, line });
-export const isSameBid = (one: Row, other: Row) => one.lot === other.lot && one.line === other.line;
+export const isSameBid = (one: Pick<Row, "lot" | "line">, other: Pick<Row, "lot" | "line">) =>
+  one.lot === other.lot && one.line === other.line;
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));
 
@@ -207,10 +233,10 @@ export function auctionApi(auction: Hex) {
   return {
     bids: () => call<Statement>(at("bids")),
     storedBids: () => call<Statement>(at("bids?stored=true")),
-    lots: () => call<string[]>(at("lots")),
+    listing: () => call<Listing>(at("listing")),
     pulse: () => call<Pulse>(at("pulse")),
     end: () => call<Auction>(at("end")),
-    winnings: () => call<Won[]>(at("winnings")),
+    awards: () => call<Award[]>(at("awards")),
     plan: (form: Form) => call<Plan>(at("plan"), form),
     send: (form: Form, onProgress: (progress: Progress) => void) => call<Outcome>(at("send"), form, onProgress),
   };

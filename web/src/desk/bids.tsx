@@ -1,9 +1,10 @@
 /** The table of the account's bids in one auction. */
-import { stamp } from "../ui/format.ts";
+import { number, stamp } from "../ui/format.ts";
 import { ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, type OwnBid, type Statement, stands, type Won, waits } from "./api.ts";
-import { amount, reason, sentence } from "./words.ts";
+import { type Auction, type Award, type OwnBid, type Statement, stands, waits } from "./api.ts";
+import type { Terms } from "./terms.ts";
+import { amount, ask, reason, sentence } from "./words.ts";
 
 const STATES: Record<OwnBid["state"], [string, Tone]> = {
   unconfirmed: ["No receipt yet", "wait"],
@@ -20,6 +21,9 @@ const STATES: Record<OwnBid["state"], [string, Tone]> = {
 function describe(bid: OwnBid, { stage }: Auction, winners: Set<string> | undefined): [string, Tone] {
   if (bid.state === "replaced") {
     return STATES.replaced;
+  }
+  if (bid.filled && bid.quantity) {
+    return [`Won ${number(bid.filled)} of ${number(bid.quantity)} MW`, "good"];
   }
   if (bid.status || winners?.has(bid.slot)) {
     return ROW_STATUS[bid.status ?? "won"];
@@ -46,18 +50,25 @@ interface Props {
   statement: Statement;
   /** Whether a quorum has said what the account has. */
   wasRead: boolean;
-  winnings: Won[] | undefined;
+  terms: Terms;
+  awards: Award[] | undefined;
   /** Absent once bidding has ended. */
   onChange: ((bid: OwnBid) => void) | undefined;
 }
 
-export function Bids({ auction, statement: { bids, earlier }, wasRead, winnings, onChange }: Props) {
-  const winners = winnings && new Set(winnings.map(({ slot }) => slot));
+export function Bids({ auction, statement: { bids, earlier }, wasRead, terms, awards, onChange }: Props) {
+  const winners = awards && new Set(awards.flatMap((award) => award.bids).map(({ slot }) => slot));
   const state = (bid: OwnBid) => describe(bid, auction, winners);
+  const deposit: Column<OwnBid> = {
+    heading: "Deposit",
+    numeric: true,
+    minor: true,
+    cell: (bid) => amount(bid.deposit),
+  };
   const columns: Column<OwnBid>[] = [
     { heading: "Lot", wraps: true, cell: (bid) => bid.lot },
-    { heading: "Amount", numeric: true, cell: (bid) => amount(bid.amount) },
-    { heading: "Deposit", numeric: true, minor: true, cell: (bid) => amount(bid.deposit) },
+    { heading: terms.divisible.size > 0 ? "Bid" : "Amount", numeric: true, cell: ask },
+    ...(terms.takesDeposits ? [deposit] : []),
     { heading: "Reference", minor: true, cell: (bid) => <span class="reference">{bid.reference}</span> },
     {
       heading: "State",

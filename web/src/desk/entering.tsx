@@ -1,21 +1,22 @@
 /** The two ways to give bids: typed, or in a file. */
 import { useEffect, useState } from "preact/hooks";
-import { usePoll } from "../ui/hooks.ts";
 import { Answer } from "./answer.tsx";
-import { type Auction, auctionApi, type Form, type Row, readFile } from "./api.ts";
-
-const RETRY_MS = 2_000;
+import { type Auction, type Form, type Row, readFile } from "./api.ts";
+import type { Terms } from "./terms.ts";
 
 const FILE_KINDS: [Form["kind"], string][] = [
   ["place", "New bids"],
   ["replace", "New amounts for my bids"],
   ["withdraw", "Bids to withdraw"],
+  ["book", "My whole book"],
 ];
 
 export const fieldsOf = (form: HTMLFormElement): Partial<Row> => Object.fromEntries(new FormData(form));
 
-function Typing({ auction, onEdit, onForm }: { auction: Auction; onEdit(): void; onForm(form: Form): void }) {
-  const lots = usePoll(auction.id, auctionApi(auction.id).lots, RETRY_MS, () => true).value ?? [];
+function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "terms" | "onEdit" | "onForm">) {
+  const { lots, divisible, takesDeposits } = terms;
+  const [typed, setTyped] = useState("");
+  const byMegawatt = divisible.has(typed) || (divisible.size > 0 && !lots.includes(typed));
   return (
     <form
       class="card"
@@ -30,16 +31,30 @@ function Typing({ auction, onEdit, onForm }: { auction: Auction; onEdit(): void;
       <div class="fields">
         <label>
           Lot
-          <input name="lot" list="lots" required autocapitalize="off" />
+          <input
+            name="lot"
+            list="lots"
+            required
+            autocapitalize="off"
+            onInput={(event) => setTyped(event.currentTarget.value)}
+          />
         </label>
         <label>
-          Amount
+          {byMegawatt ? "Price for each MWh" : "Amount"}
           <input name="amount" inputMode="decimal" required />
         </label>
-        <label>
-          Deposit (not sealed)
-          <input name="deposit" inputMode="decimal" placeholder="Standard" />
-        </label>
+        {byMegawatt && (
+          <label>
+            Quantity (MW)
+            <input name="quantity" inputMode="numeric" required={divisible.has(typed)} />
+          </label>
+        )}
+        {takesDeposits && (
+          <label>
+            Deposit (not sealed)
+            <input name="deposit" inputMode="decimal" placeholder="Standard" />
+          </label>
+        )}
         <label>
           Your reference
           <input name="reference" placeholder="Optional" />
@@ -79,7 +94,7 @@ function useDrop(onFile: (file: File) => void) {
   }, [onFile]);
 }
 
-function Choosing({ onFile }: { onFile(file: File): void }) {
+function Choosing({ terms, onFile }: { terms: Terms; onFile(file: File): void }) {
   return (
     <section class="card chooser">
       <h2>Or place, re-price or withdraw many</h2>
@@ -98,12 +113,17 @@ function Choosing({ onFile }: { onFile(file: File): void }) {
           }}
         />
       </label>
-      <p class="muted">Columns: lot and amount, and optionally deposit and reference. To withdraw, lot is enough.</p>
+      <p class="muted">
+        Columns: {terms.divisible.size > 0 ? "lot, amount and quantity" : "lot and amount"}, and optionally{" "}
+        {terms.takesDeposits && "deposit and "}reference.{" "}
+        {terms.divisible.size > 0 ? "A curve is several rows for one lot." : "To withdraw, lot is enough."}
+      </p>
     </section>
   );
 }
 
 interface Props {
+  terms: Terms;
   auction: Auction;
   open: boolean;
   /** While a preview takes its place. A file can be dropped all the same. */
@@ -116,14 +136,15 @@ interface Props {
   onForm(form: Form | Promise<Form>): void;
 }
 
-export function Entering({ auction, open, hidden, mayChange, round, onEdit, onForm }: Props) {
+export function Entering({ auction, terms, open, hidden, mayChange, round, onEdit, onForm }: Props) {
   const [file, setFile] = useState<File>();
   const give = (form: Form | Promise<Form>) => {
     setFile(undefined);
     onForm(form);
   };
   const take = (chosen: File) => {
-    if (mayChange || !open) {
+    // Curves should go in whole, so even the first file of them may be meant as a book.
+    if (mayChange || terms.divisible.size > 0 || !open) {
       onEdit();
       setFile(chosen);
     } else {
@@ -159,8 +180,8 @@ export function Entering({ auction, open, hidden, mayChange, round, onEdit, onFo
       )}
       <div hidden={hidden}>
         <div class="pair">
-          <Typing key={round} auction={auction} onEdit={onEdit} onForm={give} />
-          <Choosing onFile={take} />
+          <Typing key={round} auction={auction} terms={terms} onEdit={onEdit} onForm={give} />
+          <Choosing terms={terms} onFile={take} />
         </div>
       </div>
     </>

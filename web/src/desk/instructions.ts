@@ -35,6 +35,7 @@ export function confirmed({ form, plan, overrides }: Draft): Form {
         rows: plan.steps.map((step) => ({
           ...subjectOf(step),
           amount: step.amount,
+          quantity: step.quantity?.toString(),
           deposit: step.deposit,
           ifLatest: overrides ? undefined : step.latest,
         })),

@@ -5,10 +5,12 @@ import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, cents, type Form, isSameBid, type Slip, type Step, subjectOf } from "./api.ts";
 import type { Draft } from "./instructions.ts";
-import { amount, lines, sentence } from "./words.ts";
+import type { Terms } from "./terms.ts";
+import { amount, ask, lines, sentence } from "./words.ts";
 
 const VERBS: Record<Form["kind"], string> = {
   place: "Seal and send",
+  book: "Set the book of",
   again: "Seal and send",
   replace: "Re-price",
   withdraw: "Withdraw",
@@ -37,8 +39,25 @@ const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) 
 /** Placing again also covers withdrawals, and bids that are in the new listing already. Neither is news. */
 const isSent = (kind: Form["kind"], { action }: Step) => kind !== "again" || action === "carry";
 
-function figures(kind: Form["kind"], steps: Step[]): Record<string, string> {
+function bookFigures(steps: Step[]): Record<string, string> {
+  const such = (...actions: Step["action"][]) => number(steps.filter(({ action }) => actions.includes(action)).length);
+  return {
+    New: such("place"),
+    Changed: such("replace"),
+    Withdrawn: such("withdraw"),
+    Unchanged: such("repeat", "keep"),
+  };
+}
+
+function figures(kind: Form["kind"], steps: Step[], terms: Terms): Record<string, string> {
   const fresh = steps.filter(({ action }) => !["repeat", "pass_over", "leave_out"].includes(action));
+  const deposits: Record<string, string> =
+    terms.takesDeposits && kind !== "withdraw" ? { "Their deposits": total(fresh.map(({ deposit }) => deposit)) } : {};
+  // Prices for each MWh do not add up to anything.
+  if (steps.some(({ lot }) => terms.divisible.has(lot))) {
+    const megawatts = fresh.reduce((all, step) => all + (step.quantity ?? step.from?.quantity ?? 0), 0);
+    return { Bids: number(fresh.length), "Their MW": number(megawatts), ...deposits };
+  }
   const [before, after] = [total(fresh.map(({ from }) => from?.amount)), total(fresh.map((step) => step.amount))];
   switch (kind) {
     case "replace":
@@ -49,14 +68,14 @@ function figures(kind: Form["kind"], steps: Step[]): Record<string, string> {
       return {
         "New bids": number(fresh.length),
         "Their amounts": after,
-        "Their deposits": total(fresh.map(({ deposit }) => deposit)),
+        ...deposits,
       };
   }
 }
 
 function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { step: Step }) {
   const [other, ...rest] = beside;
-  const besideOthers = `Beside your ${amount(other?.amount)}${rest.length > 0 ? " and more" : ""}`;
+  const besideOthers = `Beside your ${ask(other)}${rest.length > 0 ? " and more" : ""}`;
   const notes = slips.map(({ kind }) => (kind === "further" && other ? besideOthers : SLIPS[kind].note));
   return (
     <>
@@ -67,7 +86,7 @@ function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { 
   );
 }
 
-function columns(form: Form, onForm: (form: Form) => void): Column<Step>[] {
+function columns(form: Form, terms: Terms, onForm: (form: Form) => void): Column<Step>[] {
   const isLeftOut = (step: Step) => form.rows.some((row) => isSameBid(row, step));
   const tick: Column<Step> = {
     heading: "Send",
@@ -87,18 +106,23 @@ function columns(form: Form, onForm: (form: Form) => void): Column<Step>[] {
   const now: Column<Step> = {
     heading: "Now",
     numeric: true,
-    cell: ({ from }) => (from ? amount(from.amount) : "No bid"),
+    cell: ({ from }) => (from ? ask(from) : "No bid"),
   };
   const offer = (heading: string): Column<Step> => ({
     heading,
     numeric: true,
-    cell: (step) => amount(step.amount ?? step.from?.amount),
+    cell: (step) => (step.action === "withdraw" ? "No bid" : ask(step.amount ? step : step.from)),
   });
-  const deposit: Column<Step> = { heading: "Deposit", numeric: true, cell: (step) => amount(step.deposit) };
+  const deposit: Column<Step>[] = terms.takesDeposits
+    ? [{ heading: "Deposit", numeric: true, cell: (step) => amount(step.deposit) }]
+    : [];
+  const placed = [offer(terms.divisible.size > 0 ? "Bid" : "Amount"), ...deposit];
+  const changed = [now, offer("Then")];
+  const amounts = { place: placed, again: placed, replace: changed, book: [...changed, ...deposit], withdraw: [now] };
   return [
     ...(form.kind === "again" ? [tick] : []),
     { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
-    ...(form.kind === "withdraw" ? [now] : form.kind === "replace" ? [now, offer("Then")] : [offer("Amount"), deposit]),
+    ...amounts[form.kind],
     { heading: "Reference", minor: true, cell: ({ reference }) => <span class="reference">{reference}</span> },
     { heading: "Note", cell: (step) => <Note step={step} /> },
   ];
@@ -130,6 +154,7 @@ function Slips({ slips, allowed, onAllow }: { slips: Slip[]; allowed: Set<string
 
 interface Props {
   auction: Auction;
+  terms: Terms;
   draft: Draft;
   /** While the plan is older than the form. */
   checking: boolean;
@@ -138,9 +163,20 @@ interface Props {
   onCancel(): void;
 }
 
-export function Preview({ auction, draft: { form, plan, overrides }, checking, onEdit, onSend, onCancel }: Props) {
+export function Preview({
+  auction,
+  terms,
+  draft: { form, plan, overrides },
+  checking,
+  onEdit,
+  onSend,
+  onCancel,
+}: Props) {
   const sent = plan.steps.filter((step) => isSent(form.kind, step));
   const listed = plan.steps.filter((step) => isSent(form.kind, step) || step.action === "leave_out");
+  const isBook = form.kind === "book";
+  const size = isBook ? form.rows.length : sent.length;
+  const exposure: Record<string, string> = plan.exposure ? { "Exposure then": amount(plan.exposure) } : {};
   const slips = plan.steps.flatMap((step) => step.slips);
   const allowed = new Set(form.allow);
   // After a postponement, a bid with a slip that is not allowed is only left out.
@@ -155,7 +191,8 @@ export function Preview({ auction, draft: { form, plan, overrides }, checking, o
           <h2>Check before you send to {auction.name}</h2>
           <p class="muted">Close: {date(BigInt(auction.closeNs))}</p>
         </div>
-        <Figures figures={figures(form.kind, sent)} />
+        <Figures figures={{ ...(isBook ? bookFigures(sent) : figures(form.kind, sent, terms)), ...exposure }} />
+        {isBook && <p>Every bid that is not in the file is withdrawn. All of these changes count, or none does.</p>}
         {plan.doubt && <Notice tone="wait">This preview may be out of date: {plan.doubt}.</Notice>}
         {overrides && (
           <Notice tone="wait">These amounts will stand, even if the bids change before you send them.</Notice>
@@ -171,7 +208,7 @@ export function Preview({ auction, draft: { form, plan, overrides }, checking, o
             disabled={checking || !isMeant || sent.length === 0 || plan.mistakes.length > 0}
             onClick={onSend}
           >
-            {VERBS[form.kind]} {count(sent.length, "bid")}
+            {VERBS[form.kind]} {count(size, "bid")}
           </button>
           <button type="button" onClick={onCancel}>
             Cancel
@@ -181,7 +218,7 @@ export function Preview({ auction, draft: { form, plan, overrides }, checking, o
       <Table
         title="Preview"
         rows={listed.toSorted((one, other) => other.slips.length - one.slips.length)}
-        columns={columns(form, onEdit)}
+        columns={columns(form, terms, onEdit)}
         search={{ label: "Search the preview", text: ({ lot, reference }) => `${lot} ${reference}` }}
       />
     </>

@@ -5,10 +5,11 @@ import { Answer } from "./answer.tsx";
 import { type Auction, Declined, type Form, isSameBid, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
-import { amount, lines, sentence } from "./words.ts";
+import { ask, lines, sentence } from "./words.ts";
 
 const DONE: Record<Form["kind"], string> = {
   place: "Sealed",
+  book: "Set",
   again: "Sealed",
   replace: "Re-priced",
   withdraw: "Withdrawn",
@@ -16,6 +17,7 @@ const DONE: Record<Form["kind"], string> = {
 
 const SENDING: Record<Form["kind"], string> = {
   place: "Bidding",
+  book: "Setting the book",
   again: "Placing bids again",
   replace: "Re-pricing",
   withdraw: "Withdrawing",
@@ -35,11 +37,15 @@ function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): 
   const [only] = rows;
   if (only?.verdict === "done" && rows.length === 1 && (kind === "replace" || kind === "withdraw")) {
     const { from, lot } = only.step;
-    const withdrawal = from?.amount ? `withdrawal of ${amount(from.amount)}` : "withdrawal";
-    const what = kind === "replace" ? `replacement at ${amount(only.step.amount)}` : withdrawal;
+    const withdrawal = from?.amount ? `withdrawal of ${ask(from)}` : "withdrawal";
+    const what = kind === "replace" ? `replacement ${only.step.quantity ? "for" : "at"} ${ask(only.step)}` : withdrawal;
     return `The ${what} on ${lot} in ${auction.name} has a verified receipt.`;
   }
   const done = rows.filter(({ verdict }) => verdict === "done").length;
+  if (kind === "book" && done > 0 && done === rows.length) {
+    const size = rows.filter(({ step }) => step.action !== "withdraw").length;
+    return `Your book of ${count(size, "bid")} in ${auction.name} has a verified receipt.`;
+  }
   return `${DONE[kind]} in ${auction.name}, with a verified receipt: ${number(done)} of ${count(rows.length, "bid")}.`;
 }
 

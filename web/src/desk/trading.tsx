@@ -6,15 +6,17 @@ import { Notice } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
 import { type Auction, auctionApi, Declined, isSameBid, type OwnBid, stands, waits } from "./api.ts";
 import { hasEnded, useIsPastClose } from "./auction.tsx";
+import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
 import { Entering } from "./entering.tsx";
 import { confirmed, type Instructions, useInstructions } from "./instructions.ts";
-import { FailedChanges, Unconfirmed, Warnings, Winnings } from "./notices.tsx";
+import { FailedChanges, Unconfirmed, Warnings } from "./notices.tsx";
 import { Preview } from "./preview.tsx";
 import { Failure, Report } from "./report.tsx";
 import { useStatement } from "./statement.ts";
-import { lines } from "./words.ts";
+import { type Terms, useTerms } from "./terms.ts";
+import { amount, lines } from "./words.ts";
 
 const RETRY_MS = 5_000;
 
@@ -31,6 +33,7 @@ function useFall(number: number, onFall: () => void) {
 
 interface GivingProps {
   auction: Auction;
+  terms: Terms;
   bidding: boolean;
   /** Absent until they are known. */
   bids: OwnBid[] | undefined;
@@ -38,7 +41,7 @@ interface GivingProps {
 }
 
 /** The forms, or the preview in their place. It outlives the close, to say what was never sent. */
-function Giving({ auction, bidding, bids, instructions }: GivingProps) {
+function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
   const { draft, checking, preview, edit, send, cancel } = instructions;
   const [round, setRound] = useState(0);
   const waiting = bids?.filter(waits).length ?? 0;
@@ -60,6 +63,7 @@ function Giving({ auction, bidding, bids, instructions }: GivingProps) {
       )}
       {shown && bidding && (
         <Preview
+          terms={terms}
           auction={auction}
           draft={shown}
           checking={checking}
@@ -82,6 +86,7 @@ function Giving({ auction, bidding, bids, instructions }: GivingProps) {
         </Notice>
       )}
       <Entering
+        terms={terms}
         auction={auction}
         open={bidding}
         hidden={shown !== undefined}
@@ -107,6 +112,7 @@ interface Props {
 
 export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChange }: Props) {
   const { statement, wasRead, error } = useStatement(auction, changes);
+  const terms = useTerms(auction);
   const instructions = useInstructions(auction, onChange);
   const { failure, sent, preview, send, cancel } = instructions;
   const [changing, setChanging] = useState<OwnBid>();
@@ -115,8 +121,8 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
   // This machine's clock may be fast, and that must not keep the trader from withdrawing.
   const mayChange = bidding || (auction.stage === "open" && clockAheadMs === undefined);
   const settled = auction.stage === "settled";
-  const askWinnings = async () => (settled ? auctionApi(auction.id).winnings() : null);
-  const won = usePoll(`${auction.id} ${settled}`, askWinnings, RETRY_MS, () => true);
+  const askAwards = async () => (settled ? auctionApi(auction.id).awards() : null);
+  const won = usePoll(`${auction.id} ${settled}`, askAwards, RETRY_MS, () => true);
   const bids = statement?.bids ?? [];
 
   // Receipts also come by themselves, and then the funds have changed.
@@ -149,6 +155,7 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
       {failure !== undefined && <Failure error={failure} />}
       {!barred && (
         <Giving
+          terms={terms}
           auction={auction}
           bidding={bidding}
           bids={wasRead || bids.length > 0 ? bids : undefined}
@@ -162,19 +169,27 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
       {auction.stage === "cancelled" && bids.length > 0 && (
         <Notice tone="plain">None of these bids counts, and every deposit is free.</Notice>
       )}
-      {statement && won.value && <Winnings winnings={won.value} bids={bids} />}
+      {statement?.exposure && !hasEnded(auction) && bids.length > 0 && (
+        <Notice tone="plain">
+          Your exposure is {amount(statement.exposure)}. That is the most that these bids could cost, and your funds
+          must cover it.
+        </Notice>
+      )}
+      {statement && won.value && <Awards terms={terms} awards={won.value} bids={bids} />}
       {won.error !== undefined && <Notice tone="wait">The result cannot be read yet: {message(won.error)}</Notice>}
       {statement && (
         <Bids
+          terms={terms}
           auction={auction}
           statement={statement}
           wasRead={wasRead}
-          winnings={won.value ?? undefined}
+          awards={won.value ?? undefined}
           onChange={mayChange && !barred ? setChanging : undefined}
         />
       )}
       {changing && (
         <Change
+          terms={terms}
           auction={auction}
           bid={bids.find((bid) => isSameBid(bid, changing)) ?? changing}
           onForm={send}

@@ -6,6 +6,10 @@ import { cents } from "./api.ts";
 /** A bid has no amount if it was sealed under another key, or by a program that only writes. */
 export const amount = (text: string | undefined) => (text === undefined ? "Not readable" : money(cents(text)));
 
+/** What a bid asks for: "1,840.50" for a whole lot, or "30 MW at 8.00". */
+export const ask = (bid: { amount?: string; quantity?: number } | undefined) =>
+  (bid?.quantity ? `${number(bid.quantity)} MW at ` : "") + amount(bid?.amount);
+
 export const reason = (code: Reason) => code.replaceAll("_", " ");
 
 /** The library's messages are clauses, which the command line puts after "gavel:". */

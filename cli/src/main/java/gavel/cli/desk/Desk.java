@@ -5,6 +5,7 @@ import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.QuorumWatch;
 import gavel.client.Times;
+import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Plan;
@@ -12,6 +13,7 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.node.web.Board;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What the page can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
+/** What the page, or a trader's own program, can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
     /** @param handedOverTo the cluster that has the account now, which makes these figures old */
     record Funds(Money free, Money held, Money charged, Optional<Digest> handedOverTo) {}
@@ -38,8 +40,6 @@ final class Desk {
             Optional<String> clockNs,
             Optional<Funds> funds,
             Optional<String> refusal) {}
-
-    record Won(Digest slot, String lot, Money price) {}
 
     private final Client client;
     private final Trader trader;
@@ -89,8 +89,8 @@ final class Desk {
         return bids(auction).storedStatement();
     }
 
-    List<String> lots(Digest auction) {
-        return bids(auction).lots();
+    Listing listing(Digest auction) {
+        return bids(auction).listing();
     }
 
     Plan plan(Digest auction, Form form) {
@@ -117,10 +117,8 @@ final class Desk {
         return Futures.await(client.reader().end(auction));
     }
 
-    List<Won> winnings(Digest auction) {
-        return trader.winnings(auction(auction)).stream()
-                .flatMap(lot -> lot.winner().stream().map(offer -> new Won(offer.slot(), lot.lot(), offer.amount())))
-                .toList();
+    List<Award> awards(Digest auction) {
+        return trader.awards(auction(auction));
     }
 
     private Overview overview(List<AuctionInfo> auctions, Optional<Funds> funds, Optional<String> refusal) {

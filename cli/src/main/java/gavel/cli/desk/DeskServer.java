@@ -54,10 +54,10 @@ final class DeskServer implements AutoCloseable {
                 router.get(AUCTION + "bids"),
                 (http, progress) ->
                         stored(http) ? desk.storedStatement(auction(http)) : desk.statement(auction(http), progress));
-        serve(router.get(AUCTION + "lots"), (http, _) -> desk.lots(auction(http)));
+        serve(router.get(AUCTION + "listing"), (http, _) -> desk.listing(auction(http)));
         serve(router.get(AUCTION + "pulse"), (http, _) -> desk.pulse(auction(http)));
         serve(router.get(AUCTION + "end"), (http, _) -> desk.end(auction(http)));
-        serve(router.get(AUCTION + "winnings"), (http, _) -> desk.winnings(auction(http)));
+        serve(router.get(AUCTION + "awards"), (http, _) -> desk.awards(auction(http)));
         serve(router.post(AUCTION + "plan"), (http, _) -> desk.plan(auction(http), form(http)));
         serve(router.post(AUCTION + "send"), (http, progress) -> desk.send(auction(http), form(http), progress));
 

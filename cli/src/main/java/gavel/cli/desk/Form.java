@@ -9,6 +9,7 @@ import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.market.Product;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.function.Function;
 record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     enum Kind {
         PLACE,
+        BOOK,
         REPLACE,
         WITHDRAW,
         AGAIN
@@ -39,6 +41,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     record Row(
             String lot,
             Optional<String> amount,
+            Optional<String> quantity,
             Optional<String> deposit,
             Optional<String> reference,
             Optional<String> line,
@@ -48,21 +51,22 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
 
         private static Row of(Wish wish) {
             BidName name = new BidName("", wish.lot(), wish.reference(), wish.line(), wish.row());
-            return of(name, Optional.of(wish.amount()), wish.deposit());
+            return of(name, Optional.of(wish.amount()), wish.quantity(), wish.deposit());
         }
 
         private static Row of(Repricing change) {
-            return of(change.bid(), Optional.of(change.amount()), change.deposit());
+            return of(change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit());
         }
 
         private static Row of(BidName name) {
-            return of(name, Optional.empty(), Optional.empty());
+            return of(name, Optional.empty(), Optional.empty(), Optional.empty());
         }
 
-        private static Row of(BidName name, Optional<Money> amount, Optional<Money> deposit) {
+        private static Row of(BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit) {
             return new Row(
                     name.lot(),
                     amount.map(Money::toString),
+quantity.map(String::valueOf),
                     deposit.map(Money::toString),
                     filled(Optional.of(name.reference())),
                     filled(Optional.of(name.line())),
@@ -76,17 +80,29 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
         }
 
         private Wish wish() {
-            return new Wish(Texts.lot(lot), requiredAmount(), money(deposit), text(reference), text(line), number);
+            return new Wish(Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number);
         }
 
         private Repricing repricing() {
-            return new Repricing(name(), requiredAmount(), money(deposit), ifLatest);
+            return new Repricing(name(), requiredAmount(), megawatts(), money(deposit), ifLatest);
         }
 
         private Money requiredAmount() {
             return money(amount)
                     .orElseThrow(
                             () -> new IllegalArgumentException("the bid on " + Texts.quote(lot) + " has no amount"));
+        }
+
+        private Optional<Integer> megawatts() {
+            return filled(quantity).map(text -> Decimals.whole(text, "MW", Product.MAX_MW));
+        }
+
+        private <T> T as(Function<Row, T> convert) {
+            try {
+                return convert.apply(this);
+            } catch (IllegalArgumentException e) {
+                throw number.map(row -> new IllegalArgumentException("row " + row + ": " + e.getMessage(), e)).orElse(e);
+            }
         }
 
         private static Optional<Money> money(Optional<String> field) {
@@ -105,6 +121,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     static Form read(Kind kind, String fileName, byte[] file) {
         List<Row> rows = switch (kind) {
             case PLACE -> rows(Wish.FILE.read(fileName, file), Row::of);
+            case BOOK -> rows(Wish.BOOK.read(fileName, file), Row::of);
             case REPLACE -> rows(Repricing.FILE.read(fileName, file), Row::of);
             case WITHDRAW, AGAIN -> rows(BidName.FILE.read(fileName, file), Row::of);
         };
@@ -114,6 +131,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     Request request() {
         return switch (kind) {
             case PLACE -> new Request.Place(each(Row::wish));
+            case BOOK -> new Request.Book(each(Row::wish));
             case REPLACE -> new Request.Replace(each(Row::repricing));
             case WITHDRAW -> new Request.Withdraw(each(Row::name));
             case AGAIN -> new Request.Again(each(Row::name));
@@ -125,7 +143,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     }
 
     private <T> List<T> each(Function<Row, T> convert) {
-        return rows.stream().map(convert).toList();
+        return rows.stream().map(row -> row.as(convert)).toList();
     }
 
     private static <T> List<Row> rows(Sheet<T> sheet, Function<T, Row> convert) {

@@ -1,0 +1,92 @@
+/** The desk in a capacity auction under a credit limit: curves, whole books and awards. */
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import { beforeClose } from "./deadline.ts";
+import { Market } from "./market.ts";
+import { NEW_AMOUNTS, press, row, see, text, upload } from "./pages.ts";
+
+const BOOK = "My whole book";
+const LOTS = [
+  "lot,quantity,reserve,minutes,delivery_start,border",
+  "first,100,0.00,15,2027-03-02T00:00+01:00,DE>FR",
+  "second,100,1.00,15,2027-03-02T00:15+01:00,DE>FR",
+  "cable,,1.00,,,",
+];
+
+const market = new Market();
+let address: string;
+
+const book = (...lines: string[]) => market.file("book.csv", ["lot,amount,quantity,reference", ...lines]);
+
+async function list(name: string, close: string) {
+  const lots = market.file("lots.csv", LOTS);
+  await market.gavel("exchange", "list", lots, "--name", name, "--close", close, "--collateral", "limit");
+  return (await market.client.auction(name)).id;
+}
+
+before(async () => {
+  await market.gavel("cluster", "up", "--validators", "4");
+  await market.enrol(["hydro", "solar"], "10000");
+  address = await market.desk("hydro");
+});
+
+afterEach(() => market.endTest());
+after(() => market.close());
+
+test("a curve is typed, changed, re-priced and then replaced by a book, with no deposit", async () => {
+  const desk = await market.openAt(await list("long", "+2h"), address);
+  for (const [price, megawatts, reference] of [
+    ["9", "30", "top"],
+    ["8", "40", "base"],
+  ] as const) {
+    await desk.getByLabel("Lot", { exact: true }).fill("first");
+    await desk.getByLabel("Price for each MWh").fill(price);
+    await desk.getByLabel("Quantity (MW)").fill(megawatts);
+    await desk.getByLabel("Your reference").fill(reference);
+    await press(desk, "Preview");
+    await press(desk, "Seal and send 1 bid");
+    await row(desk, `${megawatts} MW at ${price}.00`, "Sealed").waitFor();
+  }
+  await see(desk, "Your exposure is 140.00");
+  assert.doesNotMatch(await text(desk), /Deposit/);
+
+  await press(desk, "Change the bid of 9.00 on first");
+  await desk.getByLabel("New price").fill("20");
+  await press(desk, "Replace");
+  await see(desk, "The replacement for 30 MW at 20.00 on first");
+  await see(desk, "Your exposure is 150.00");
+
+  await upload(desk, book("first,7,45,base"), NEW_AMOUNTS);
+  await press(desk, "Re-price 1 bid");
+  await row(desk, "45 MW at 7.00", "Sealed").waitFor();
+
+  await upload(desk, book("first,7,45,base", "second,3,,"), BOOK);
+  await see(desk, /Row 3, column quantity/);
+  await upload(desk, book("first,7,45,base", "second,3,20,"), BOOK);
+  await row(desk, "30 MW at 20.00", "No bid", "Withdraw").waitFor();
+  await press(desk, "Set the book of 2 bids");
+  await see(desk, "Your book of 2 bids in long has a verified receipt");
+  await see(desk, "Your exposure is 93.75");
+
+  await upload(desk, book(), BOOK);
+  await press(desk, "Set the book of 0 bids");
+  await see(desk, "Your exposure is 0.00");
+});
+
+test("awards have the MW that were won, the clearing price, the delivery and the charge", async () => {
+  const desk = await beforeClose("day", 20, async (name, close) => {
+    const auction = await list(name, close);
+    await market.bid("solar", auction, "set", book("first,10,50,"));
+    const page = await market.openAt(auction, address);
+    await see(page, "Quantity (MW)");
+    await upload(page, book("first,9,31,top", "first,5.01,40,base", "second,3,20,", "cable,50,,"), BOOK);
+    await press(page, "Set the book of 4 bids");
+    await see(page, "has a verified receipt");
+    return page;
+  });
+  await see(desk, "You won on 3 lots and were charged 117.63");
+  await row(desk, "first", "DE>FR", "2027-03-02 00:00+01:00, 15 min", "50 of 71", "5.01", "62.63").waitFor();
+  await row(desk, "second", "20 of 20", "1.00", "5.00").waitFor();
+  await row(desk, "cable", "Whole lot", "50.00").waitFor();
+  await row(desk, "base", "Won 19 of 40 MW").waitFor();
+});
