@@ -2,19 +2,24 @@ package gavel.cli.desk;
 
 import gavel.cli.Errors;
 import gavel.cli.Failure;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Slip;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
-import java.util.Map;
+import java.util.List;
 
-/** A JSON reply to the desk's page. */
+/** A JSON reply of the desk's API. */
 record Answer(int status, Object body) {
+    /** @param slips the kinds that lacked consent */
+    record Problem(String detail, List<Slip.Kind> slips) {}
+
     static Answer problem(int status, String detail) {
-        return new Answer(status, Map.of("detail", detail));
+        return new Answer(status, new Problem(detail, List.of()));
     }
 
-    /** In the words that the command line would use. */
+    /** In the words that the command line would use. The error is a future's, which wraps what was thrown. */
     static Answer failure(Throwable error) {
         Failure failure = Errors.explain(error);
         int status = switch (failure.exit()) {
@@ -23,7 +28,10 @@ record Answer(int status, Object body) {
             case UNAVAILABLE -> 503;
             default -> 500;
         };
-        return problem(status, String.valueOf(failure.getMessage()));
+        List<Slip.Kind> slips = error.getCause() instanceof NothingSent stopped
+                ? stopped.slips().stream().map(Slip::kind).distinct().toList()
+                : List.of();
+        return new Answer(status, new Problem(String.valueOf(failure.getMessage()), slips));
     }
 
     void send(RoutingContext http) {

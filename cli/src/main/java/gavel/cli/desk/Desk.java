@@ -101,6 +101,10 @@ final class Desk {
         return bids(auction).send(form.request(), form.consent(), progress);
     }
 
+    Booked set(Digest auction, Form.Book book, Progress progress) {
+        return Booked.of(bids(auction).send(book.request(), book.consent(), progress));
+    }
+
     /** It also has that validator asked what other machines have sent, which then shows in the stored statement. */
     Pulse pulse(Digest id) {
         AuctionInfo auction = auction(id);

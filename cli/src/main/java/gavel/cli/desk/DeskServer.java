@@ -32,7 +32,10 @@ final class DeskServer implements AutoCloseable {
 
     /** Returns the address to open, which is as secret as the account's key while the desk runs. */
     String listen(Desk desk, int port) throws IOException {
-        return gate.address(server.listen(port, router -> addRoutes(router, desk)));
+        return gate.address(server.listen(port, router -> {
+            new Page(DeskServer.class, "desk").mount(router);
+            addApi(router, desk);
+        }));
     }
 
     @Override
@@ -40,8 +43,7 @@ final class DeskServer implements AutoCloseable {
         server.close();
     }
 
-    private void addRoutes(Router router, Desk desk) {
-        new Page(DeskServer.class, "desk").mount(router);
+    void addApi(Router router, Desk desk) {
         router.route().handler(gate::requireToken);
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
@@ -60,8 +62,11 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "awards"), (http, _) -> desk.awards(auction(http)));
         serve(router.post(AUCTION + "plan"), (http, _) -> desk.plan(auction(http), form(http)));
         serve(router.post(AUCTION + "send"), (http, progress) -> desk.send(auction(http), form(http), progress));
+        serve(
+                router.post(AUCTION + "book"),
+                (http, progress) -> desk.set(auction(http), Json.decode(Form.Book.class, bytes(http)), progress));
 
-        Answer tooLarge = Answer.problem(413, "The file is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
+        Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         router.errorHandler(413, tooLarge::send);
     }
 

@@ -7,6 +7,7 @@ import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
+import gavel.client.trader.Slip;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.market.Product;
@@ -62,11 +63,12 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
             return of(name, Optional.empty(), Optional.empty(), Optional.empty());
         }
 
-        private static Row of(BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit) {
+        private static Row of(
+                BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit) {
             return new Row(
                     name.lot(),
                     amount.map(Money::toString),
-quantity.map(String::valueOf),
+                    quantity.map(String::valueOf),
                     deposit.map(Money::toString),
                     filled(Optional.of(name.reference())),
                     filled(Optional.of(name.line())),
@@ -80,7 +82,8 @@ quantity.map(String::valueOf),
         }
 
         private Wish wish() {
-            return new Wish(Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number);
+            return new Wish(
+                    Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number);
         }
 
         private Repricing repricing() {
@@ -101,7 +104,8 @@ quantity.map(String::valueOf),
             try {
                 return convert.apply(this);
             } catch (IllegalArgumentException e) {
-                throw number.map(row -> new IllegalArgumentException("row " + row + ": " + e.getMessage(), e)).orElse(e);
+                throw number.map(row -> new IllegalArgumentException("row " + row + ": " + e.getMessage(), e))
+                        .orElse(e);
             }
         }
 
@@ -115,6 +119,17 @@ quantity.map(String::valueOf),
 
         private static Optional<String> filled(Optional<String> field) {
             return field.filter(text -> !text.isBlank());
+        }
+    }
+
+    /** A whole book from a program. That sees no preview, so it allows slips by their kind. */
+    record Book(List<Row> rows, Optional<Set<Slip.Kind>> allow) {
+        Request request() {
+            return new Form(Kind.BOOK, rows, Optional.empty()).request();
+        }
+
+        Consent consent() {
+            return new Consent(allow.orElse(Set.of()), Set.of());
         }
     }
 

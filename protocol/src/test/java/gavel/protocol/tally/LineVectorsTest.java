@@ -131,7 +131,11 @@ class LineVectorsTest {
                         .mapToObj(timeNs -> new Dated(
                                 Long.toString(timeNs), Revision.at(timeNs).value()))
                         .toList(),
-                List.of(further, further(2, AMOUNT, "süd/7", 1), further(0, Money.MAX, "", 0), new Further(2, AMOUNT, Optional.of(673), "a", 1, secrets.furtherLine(2, AMOUNT, 673, "a", 1))),
+                List.of(
+                        further,
+                        further(2, AMOUNT, "süd/7", 1),
+                        further(0, Money.MAX, "", 0),
+                        new Further(2, AMOUNT, Optional.of(673), "a", 1, secrets.furtherLine(2, AMOUNT, 673, "a", 1))),
                 List.of(
                         sealed(2, Line.FIRST, now, "", Optional.of(AMOUNT), false),
                         sealed(2, further.line(), now, "süd/7", Optional.of(AMOUNT), false),
@@ -173,7 +177,8 @@ class LineVectorsTest {
     }
 
     private Further further(int lot, Money amount, String reference, int twin) {
-        return new Further(lot, amount, Optional.empty(), reference, twin, secrets.furtherLine(lot, amount, reference, twin));
+        return new Further(
+                lot, amount, Optional.empty(), reference, twin, secrets.furtherLine(lot, amount, reference, twin));
     }
 
     private Sealed sealed(

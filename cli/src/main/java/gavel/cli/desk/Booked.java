@@ -1,0 +1,69 @@
+package gavel.cli.desk;
+
+import gavel.client.trader.Caveats;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Plan.Action;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What came of a whole book, for a program. A book counts as one, so one verdict says what megabytes of rows would.
+ *
+ * @param reasons why it is not confirmed
+ */
+record Booked(
+        Verdict verdict,
+        List<String> reasons,
+        Optional<Digest> commit,
+        long placed,
+        long changed,
+        long withdrawn,
+        long unchanged) {
+    private static final int MOST_REASONS = 20;
+
+    enum Verdict {
+        CONFIRMED,
+        UNCONFIRMED,
+        NEEDS_ATTENTION
+    }
+
+    static Booked of(Outcome outcome) {
+        Caveats caveats = outcome.caveats();
+        List<String> reasons = Stream.of(
+                        caveats.doubt().stream(),
+                        caveats.alerts().stream(),
+                        outcome.rows().stream().flatMap(row -> row.why().stream()))
+                .flatMap(Function.identity())
+                .distinct()
+                .limit(MOST_REASONS)
+                .toList();
+        return new Booked(
+                verdict(outcome),
+                reasons,
+                outcome.commit(),
+                count(outcome, Action.PLACE),
+                count(outcome, Action.REPLACE),
+                count(outcome, Action.WITHDRAW),
+                count(outcome, Action.KEEP) + count(outcome, Action.REPEAT));
+    }
+
+    private static Verdict verdict(Outcome outcome) {
+        List<Outcome.Verdict> amiss = outcome.rows().stream()
+                .map(Outcome.Row::verdict)
+                .filter(verdict -> verdict != Outcome.Verdict.DONE)
+                .toList();
+        if (outcome.caveats().doubt().isPresent() || amiss.contains(Outcome.Verdict.UNCONFIRMED)) {
+            return Verdict.UNCONFIRMED;
+        }
+        return amiss.isEmpty() && outcome.caveats().alerts().isEmpty() ? Verdict.CONFIRMED : Verdict.NEEDS_ATTENTION;
+    }
+
+    private static long count(Outcome outcome, Action action) {
+        return outcome.rows().stream()
+                .filter(row -> row.step().action() == action)
+                .count();
+    }
+}

@@ -1,0 +1,374 @@
+openapi: 3.1.0
+info:
+  title: Gavel's desk
+  version: "1"
+  description: |
+    What `gavel desk` serves to programs on the trader's own machine. It prints `http://127.0.0.1:PORT/#TOKEN`, and every
+    call needs that token. The desk holds the key, seals the bids and verifies what validators say. Calls carry amounts
+    in the clear, so never send them through a proxy.
+
+    The statuses 400, 401, 403, 409, 413 and 503 mean that the bids are as they were. After any other failure that is not
+    known. Status 200 alone confirms nothing: read the `verdict`, and the `caveats` where there are any.
+
+    With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
+security: [{token: []}]
+paths:
+  /api/overview:
+    get:
+      operationId: overview
+      summary: The account, its funds, and the auctions, oldest first.
+      parameters: [{$ref: "#/components/parameters/stored"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/listing:
+    get:
+      operationId: listing
+      summary: The auction's lots and rules.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Listing"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/book:
+    post:
+      operationId: setBook
+      summary: Makes the account's bids equal to the rows, all or nothing. With no rows it withdraws every bid.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Book"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Booked"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/bids:
+    get:
+      operationId: bids
+      summary: The account's bids, wherever they were placed.
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/stored"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/end:
+    get:
+      operationId: end
+      summary: Waits until the auction is settled or cancelled. If that takes long it answers 503, so ask again.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Auction"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/awards:
+    get:
+      operationId: awards
+      summary: What the account won and was charged in a settled auction, lot by lot.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Award"}}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/plan:
+    post:
+      operationId: plan
+      summary: Previews an instruction, with its mistakes and slips. It sends nothing.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Form"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/send:
+    post:
+      operationId: send
+      summary: Carries out an instruction, and gives a verdict for each bid.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Form"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/pulse:
+    get:
+      operationId: pulse
+      summary: One validator's word on whether there is a quorum, and on the latest listing of this name.
+      parameters: [{$ref: "#/components/parameters/auction"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Pulse"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/files/{kind}:
+    post:
+      operationId: readFile
+      summary: Turns a CSV or xlsx file into an instruction. It sends nothing.
+      parameters: [{$ref: "#/components/parameters/kind"}, {$ref: "#/components/parameters/name"}]
+      requestBody: {required: true, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Form"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/answers/{ticket}:
+    get:
+      operationId: answer
+      summary: The answer to a call that gave a ticket. It can be collected once, within ten minutes.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: [object, array]}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    auction: {name: auction, in: path, required: true, description: The auction's id., schema: {$ref: "#/components/schemas/Digest"}}
+    kind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
+    ticket: {name: ticket, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}
+    stored: {name: stored, in: query, description: Answer from the account's folder alone., schema: {type: boolean}}
+  responses:
+    UnderWay: {description: There is no answer yet., content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}}
+    Problem: {description: The call failed., content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}}
+  schemas:
+    Money: {type: string, pattern: '^[0-9]+\.[0-9]{2}$'}
+    Digest: {type: string, pattern: '^[0-9a-f]{64}$'}
+    Time: {type: string, pattern: '^[0-9]+$', description: Nanoseconds since 1970 in UTC.}
+    Kind: {type: string, enum: [place, book, replace, withdraw, again]}
+    SlipKind: {type: string, enum: [range, deposit, further, unread]}
+    Row:
+      description: One bid, as text under the columns of a file. Error messages call the row by its `number`. A replacement is left out unless `ifLatest` is still the `latest` of its step.
+      type: object
+      required: [lot]
+      properties:
+        lot: {type: string}
+        amount: {type: string}
+        quantity: {type: string}
+        deposit: {type: string}
+        reference: {type: string}
+        line: {type: string}
+        slot: {type: string}
+        ifLatest: {$ref: "#/components/schemas/Digest"}
+        number: {type: integer}
+    Book:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        allow: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}
+    Booked:
+      description: Only a `confirmed` book is known to stand. An `unconfirmed` one counts whole or not at all. One that `needs_attention` does not stand as it was meant.
+      type: object
+      required: [verdict, reasons, placed, changed, withdrawn, unchanged]
+      properties:
+        verdict: {type: string, enum: [confirmed, unconfirmed, needs_attention]}
+        reasons: {type: array, items: {type: string}}
+        commit: {$ref: "#/components/schemas/Digest"}
+        placed: {type: integer}
+        changed: {type: integer}
+        withdrawn: {type: integer}
+        unchanged: {type: integer}
+    Form:
+      description: An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
+      type: object
+      required: [kind, rows]
+      properties:
+        kind: {$ref: "#/components/schemas/Kind"}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        allow: {type: array, items: {type: string}}
+    Overview:
+      type: object
+      required: [account, board, auctions]
+      properties:
+        account: {type: string}
+        board: {type: string}
+        auctions: {type: array, items: {$ref: "#/components/schemas/Auction"}}
+        clockNs: {$ref: "#/components/schemas/Time"}
+        funds: {$ref: "#/components/schemas/Funds"}
+        refusal: {type: string}
+    Funds:
+      type: object
+      required: [free, held, charged]
+      properties:
+        free: {$ref: "#/components/schemas/Money"}
+        held: {$ref: "#/components/schemas/Money"}
+        charged: {$ref: "#/components/schemas/Money"}
+        handedOverTo: {$ref: "#/components/schemas/Digest"}
+    Auction:
+      description: The lots that are `withdrawn` are given by their positions in the listing.
+      type: object
+      required: [id, name, closeNs, lots, stage]
+      properties:
+        id: {$ref: "#/components/schemas/Digest"}
+        name: {type: string}
+        closeNs: {$ref: "#/components/schemas/Time"}
+        lots: {type: integer}
+        stage: {type: string, enum: [open, closed, unlocked, settled, cancelled]}
+        withdrawn: {type: array, items: {type: integer}}
+        reason: {type: string}
+    Listing:
+      type: object
+      required: [name, closeNs, lots]
+      properties:
+        name: {type: string}
+        closeNs: {$ref: "#/components/schemas/Time"}
+        rules: {$ref: "#/components/schemas/Rules"}
+        lots: {type: array, items: {$ref: "#/components/schemas/Lot"}}
+    Rules:
+      type: object
+      required: [ties, collateral, disclosure]
+      properties:
+        ties: {type: string, enum: [earliest, equal]}
+        collateral: {type: string, enum: [deposit, limit]}
+        disclosure: {type: string}
+    Lot:
+      type: object
+      required: [name, lowest, highest]
+      properties:
+        name: {type: string}
+        product: {$ref: "#/components/schemas/Product"}
+        deposit: {$ref: "#/components/schemas/Money"}
+        lowest: {$ref: "#/components/schemas/Money"}
+        highest: {$ref: "#/components/schemas/Money"}
+    Product:
+      description: A lot with a `quantity` in MW is divisible, and its prices are for each MWh.
+      type: object
+      required: [minutes]
+      properties:
+        quantity: {type: integer}
+        minutes: {type: integer}
+        deliveryStart: {type: string}
+        border: {type: string}
+        eic: {type: string}
+    Statement:
+      type: object
+      required: [auction, bids, earlier, caveats]
+      properties:
+        auction: {$ref: "#/components/schemas/Auction"}
+        bids: {type: array, items: {$ref: "#/components/schemas/Bid"}}
+        earlier: {type: array, items: {$ref: "#/components/schemas/Bid"}}
+        exposure: {$ref: "#/components/schemas/Money"}
+        caveats: {$ref: "#/components/schemas/Caveats"}
+    Bid:
+      description: It has a `rank` once it has a receipt, and a `status` once it is revealed.
+      type: object
+      required: [slot, lot, line, deposit, reference, state]
+      properties:
+        slot: {$ref: "#/components/schemas/Digest"}
+        lot: {type: string}
+        line: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+        quantity: {type: integer}
+        filled: {type: integer}
+        deposit: {$ref: "#/components/schemas/Money"}
+        reference: {type: string}
+        state: {type: string, enum: [unconfirmed, refused, acknowledged, replaced, withdrawn, waiting, revealed, excluded]}
+        rank: {type: object}
+        status: {type: string}
+        reason: {type: string}
+        change: {$ref: "#/components/schemas/Change"}
+        remark: {type: string}
+    Change:
+      description: A replacement or a withdrawal that has no receipt.
+      type: object
+      required: [withdrawal, failed]
+      properties:
+        withdrawal: {type: boolean}
+        amount: {$ref: "#/components/schemas/Money"}
+        quantity: {type: integer}
+        failed: {type: boolean}
+        reason: {type: string}
+    Caveats:
+      description: With a `doubt` the answer may be out of date. The `alerts` say what the trader has to put right.
+      type: object
+      required: [alerts, notes]
+      properties:
+        doubt: {type: string}
+        excess: {$ref: "#/components/schemas/Money"}
+        alerts: {type: array, items: {type: string}}
+        notes: {type: array, items: {type: string}}
+    Award:
+      description: The MW are 0 on a lot that is sold whole.
+      type: object
+      required: [lot, price, askedMw, wonMw, charge, bids]
+      properties:
+        lot: {$ref: "#/components/schemas/Lot"}
+        price: {$ref: "#/components/schemas/Money"}
+        askedMw: {type: integer}
+        wonMw: {type: integer}
+        charge: {$ref: "#/components/schemas/Money"}
+        bids: {type: array, items: {$ref: "#/components/schemas/WinningBid"}}
+    WinningBid:
+      type: object
+      required: [slot, amount, reference]
+      properties:
+        slot: {$ref: "#/components/schemas/Digest"}
+        amount: {$ref: "#/components/schemas/Money"}
+        quantity: {type: integer}
+        filled: {type: integer}
+        reference: {type: string}
+    Plan:
+      type: object
+      required: [steps, mistakes]
+      properties:
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        mistakes: {type: array, items: {type: string}}
+        doubt: {type: string}
+        exposure: {$ref: "#/components/schemas/Money"}
+    Step:
+      type: object
+      required: [action, lot, line, reference, deposit, beside, slips]
+      properties:
+        action: {type: string, enum: [place, replace, keep, withdraw, repeat, pass_over, carry, leave_out]}
+        lot: {type: string}
+        line: {type: string}
+        reference: {type: string}
+        from: {$ref: "#/components/schemas/Bid"}
+        latest: {$ref: "#/components/schemas/Digest"}
+        amount: {$ref: "#/components/schemas/Money"}
+        quantity: {type: integer}
+        deposit: {$ref: "#/components/schemas/Money"}
+        beside: {type: array, items: {$ref: "#/components/schemas/Bid"}}
+        slips: {type: array, items: {$ref: "#/components/schemas/Slip"}}
+        whyLeftOut: {type: string}
+    Slip:
+      type: object
+      required: [kind, id, message]
+      properties:
+        kind: {$ref: "#/components/schemas/SlipKind"}
+        id: {type: string}
+        message: {type: string}
+    Outcome:
+      type: object
+      required: [auction, rows, caveats]
+      properties:
+        auction: {$ref: "#/components/schemas/Auction"}
+        rows: {type: array, items: {$ref: "#/components/schemas/OutcomeRow"}}
+        caveats: {$ref: "#/components/schemas/Caveats"}
+        commit: {$ref: "#/components/schemas/Digest"}
+    OutcomeRow:
+      type: object
+      required: [step, verdict]
+      properties:
+        step: {$ref: "#/components/schemas/Step"}
+        verdict: {type: string, enum: [done, unconfirmed, refused, overridden, passed_over, waiting, left_out]}
+        bid: {$ref: "#/components/schemas/Bid"}
+        why: {type: string}
+    Pulse:
+      description: There is no `witness` without a quorum.
+      type: object
+      properties:
+        witness: {type: integer}
+        latest: {$ref: "#/components/schemas/Auction"}
+    Ticket:
+      type: object
+      required: [ticket, done, total]
+      properties:
+        ticket: {type: string}
+        done: {type: integer}
+        total: {type: integer}
+    Problem:
+      description: The `slips` are the kinds that would have to be allowed.
+      type: object
+      required: [detail]
+      properties:
+        detail: {type: string}
+        slips: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}

@@ -1,0 +1,56 @@
+"""Calls to the desk's API, and what each failure says about the bids."""
+
+from typing import Any
+from urllib.parse import urlsplit
+
+import httpx
+
+from .errors import BadInput, Declined, DeskError, Unavailable, Unconfirmed
+
+# With these the desk says that it changed nothing. After any other failure that is not known.
+_DECLINED = {400: BadInput, 401: Declined, 403: Declined, 409: Declined, 413: BadInput, 503: Unavailable}
+
+
+class Connection:
+    def __init__(self, address: str, timeout: float) -> None:
+        url = urlsplit(address.strip())
+        # The calls carry amounts in the clear, so they must never leave the machine, by a proxy either.
+        if url.scheme != "http" or url.hostname != "127.0.0.1" or not url.fragment:
+            raise BadInput("give the whole address that 'gavel desk' printed: http://127.0.0.1:PORT/#TOKEN")
+        self._timeout = timeout
+        self._http = httpx.Client(
+            base_url=f"http://{url.netloc}/api/", headers={"authorization": f"Bearer {url.fragment}"}, trust_env=False
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def get(self, path: str, within: float = float("inf")) -> Any:
+        return self._call("GET", path, None, min(within, self._timeout), Unavailable, DeskError)
+
+    def post(self, path: str, body: object) -> Any:
+        return self._call("POST", path, body, self._timeout, Unconfirmed, Unconfirmed)
+
+    def _call(
+        self,
+        method: str,
+        path: str,
+        body: object,
+        timeout: float,
+        if_silent: type[DeskError],
+        if_broken: type[DeskError],
+    ) -> Any:
+        try:
+            reply = self._http.request(method, path, json=body, timeout=timeout)
+        except httpx.ConnectError as error:
+            raise Declined("the desk is not running: start 'gavel desk', and use the address that it prints") from error
+        except httpx.HTTPError as error:
+            raise if_silent(f"the desk gave no answer: {error}") from error
+        try:
+            answer = reply.json()
+        except ValueError as error:
+            raise if_broken(f"the answer, with status {reply.status_code}, is not a desk's of this version") from error
+        if reply.status_code == httpx.codes.OK:
+            return answer
+        remedy = f"\nIf you mean it, pass allow={answer['slips']}" if answer.get("slips") else ""
+        raise _DECLINED.get(reply.status_code, if_broken)(answer["detail"] + remedy)

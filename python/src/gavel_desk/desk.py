@@ -1,0 +1,188 @@
+"""A desk, and one account's bids in an auction there."""
+
+import math
+import time
+from collections.abc import Collection
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+from functools import cached_property
+from typing import Any, Literal
+
+from .connection import Connection
+from .errors import BadInput, Cancelled, NeedsAttention, Unavailable, Unconfirmed
+from .records import Award, Bid, Booked, ListedBid, Lot, Statement, WinningBid
+from .rows import Rows, encode
+
+_RETRY_S = 0.5
+
+
+class Desk:
+    """The desk at the address that `gavel desk` printed. A call waits `timeout` seconds for its answer."""
+
+    def __init__(self, address: str, timeout: float = 120) -> None:
+        self._connection = Connection(address, timeout)
+
+    def __enter__(self) -> "Desk":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def auctions(self) -> list["Auction"]:
+        """Every listing, oldest first."""
+        return [Auction(self._connection, info) for info in self._connection.get("overview")["auctions"]]
+
+    def auction(self, name_or_id: str) -> "Auction":
+        """The listing with this id, or the latest with this name."""
+        for auction in reversed(self.auctions()):
+            if name_or_id in (auction.id, auction.name):
+                return auction
+        raise BadInput(f"no auction has the name or id {name_or_id!r}")
+
+
+class Auction:
+    """One listing. Its `stage`, and which lots are withdrawn, are as they were when the `Desk` gave it."""
+
+    def __init__(self, connection: Connection, info: dict[str, Any]) -> None:
+        self.id: str = info["id"]
+        self.name: str = info["name"]
+        self.stage: str = info["stage"]
+        self.close = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=int(info["closeNs"]) // 1000)
+        self._withdrawn = set(info.get("withdrawn", []))
+        self._connection = connection
+        self._path = f"auctions/{self.id}/"
+
+    def __repr__(self) -> str:
+        return f"Auction({self.name!r}, {self.stage}, close {self.close.isoformat()})"
+
+    def lots(self) -> list[Lot]:
+        return [
+            Lot(
+                **_delivery(lot),
+                offered_mw=lot.get("product", {}).get("quantity"),
+                lowest=Decimal(lot["lowest"]),
+                highest=Decimal(lot["highest"]),
+                withdrawn=position in self._withdrawn,
+            )
+            for position, lot in enumerate(self._listing["lots"])
+        ]
+
+    def set_book(self, rows: Rows, *, allow: Collection[Literal["range", "deposit", "unread"]] = ()) -> Booked:
+        """Makes the account's bids equal to the rows, all or nothing. Bids that are not among them are withdrawn.
+
+        It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
+        `allow` names the kinds of slip that are meant.
+        """
+        encoded = encode(rows, lambda lot: self._deliveries.get(lot))
+        answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)})
+        if answer["verdict"] != "confirmed":
+            error = NeedsAttention if answer["verdict"] == "needs_attention" else Unconfirmed
+            raise error("\n".join(answer["reasons"]))
+        return Booked(
+            answer.get("commit"), answer["placed"], answer["changed"], answer["withdrawn"], answer["unchanged"]
+        )
+
+    def withdraw_all(self) -> Booked:
+        """Sets the empty book."""
+        return self.set_book([])
+
+    def book(self) -> list[Bid]:
+        """The bids that stand, by the word of a quorum. It raises if any of that is in doubt."""
+        answer = self._connection.get(self._path + "bids")
+        caveats = answer["caveats"]
+        states = {bid["state"] for bid in answer["bids"]}
+        self._require_held(answer["auction"])
+        if "doubt" in caveats or "unconfirmed" in states:
+            raise Unconfirmed(caveats.get("doubt", "a bid, or a change to one, has no receipt yet"))
+        if caveats["alerts"]:
+            raise NeedsAttention("\n".join(caveats["alerts"]))
+        if "waiting" in states:
+            raise NeedsAttention("the auction was postponed, and bids from before do not count: set the book again")
+        return [Bid(**self._bid(bid)) for bid in answer["bids"] if bid["state"] in ("acknowledged", "revealed")]
+
+    def statement(self) -> Statement:
+        """Every bid with its state, also when `book` would raise."""
+        answer = self._connection.get(self._path + "bids")
+        bids = [
+            ListedBid(**self._bid(bid), state=bid["state"], status=bid.get("status"), slot=bid["slot"])
+            for bid in answer["bids"]
+        ]
+        caveats = answer["caveats"]
+        return Statement(bids, _money(answer.get("exposure")), caveats.get("doubt"), caveats["alerts"])
+
+    def awards(self, timeout: float = math.inf) -> list[Award]:
+        """Waits for the verified result, through outages too. It raises TimeoutError after `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        self._require_held(self._wait_for("end", deadline))
+        return [_award(award) for award in self._wait_for("awards", deadline)]
+
+    def _wait_for(self, what: str, deadline: float) -> Any:
+        outage = None
+        while (left := deadline - time.monotonic()) > 0:
+            try:
+                return self._connection.get(self._path + what, within=left)
+            except Unavailable as error:
+                outage = error
+                time.sleep(max(0, min(_RETRY_S, deadline - time.monotonic())))
+        raise TimeoutError(f"the result of {self.name} did not come in time") from outage
+
+    def _require_held(self, info: dict[str, Any]) -> None:
+        if info["stage"] == "cancelled":
+            raise Cancelled(f"{self.name} was cancelled: {info.get('reason')}")
+
+    @cached_property
+    def _listing(self) -> Any:
+        return self._connection.get(self._path + "listing")
+
+    @cached_property
+    def _deliveries(self) -> dict[str, dict[str, Any]]:
+        return {lot["name"]: _delivery(lot) for lot in self._listing["lots"]}
+
+    def _bid(self, bid: dict[str, Any]) -> dict[str, Any]:
+        under_limit = self._listing.get("rules", {}).get("collateral") == "limit"
+        return {
+            **self._deliveries.get(bid["lot"], _NO_DELIVERY),
+            "lot": bid["lot"],
+            "amount": _money(bid.get("amount")),
+            "quantity": bid.get("quantity"),
+            "deposit": None if under_limit else Decimal(bid["deposit"]),
+            "reference": bid["reference"],
+            "line": bid["line"],
+        }
+
+
+def _money(text: str | None) -> Decimal | None:
+    return None if text is None else Decimal(text)
+
+
+def _delivery(lot: dict[str, Any]) -> dict[str, Any]:
+    product = lot.get("product", {})
+    start = product.get("deliveryStart")
+    return {
+        "lot": lot["name"],
+        "border": product.get("border"),
+        "eic": product.get("eic"),
+        "delivery_start": start and datetime.fromisoformat(start),
+        "minutes": product.get("minutes"),
+    }
+
+
+# For a bid from before a postponement, on a lot that the new listing lacks.
+_NO_DELIVERY = _delivery({"name": ""})
+
+
+def _award(award: dict[str, Any]) -> Award:
+    return Award(
+        **_delivery(award["lot"]),
+        price=Decimal(award["price"]),
+        asked_mw=award["askedMw"] or None,
+        won_mw=award["wonMw"] or None,
+        charge=Decimal(award["charge"]),
+        bids=[
+            WinningBid(bid["reference"], Decimal(bid["amount"]), bid.get("quantity"), bid.get("filled"))
+            for bid in award["bids"]
+        ],
+    )

@@ -1,0 +1,141 @@
+"""Turns Python's values into the exact text that the desk takes. The auction's rules are the desk's to check."""
+
+import re
+from collections.abc import Callable, Iterable, Mapping
+from datetime import datetime
+from decimal import Decimal
+from numbers import Integral
+from typing import Any, Protocol, runtime_checkable
+
+from .errors import BadInput
+from .records import Bid
+
+
+@runtime_checkable
+class Frame(Protocol):
+    """What is needed of a pandas DataFrame."""
+
+    @property
+    def columns(self) -> Any: ...
+
+    def itertuples(self, *, index: bool, name: None) -> Iterable[tuple[Any, ...]]: ...
+
+
+Rows = Iterable[Mapping[str, object] | Bid] | Frame
+Deliveries = Callable[[str], Mapping[str, object] | None]
+
+_MOST_MISTAKES_SHOWN = 20
+_WRITTEN = re.compile(r"-?[0-9]+(\.[0-9]{1,2})?")
+_PRINTED = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-]?[0-9]{1,2})?", re.IGNORECASE)
+
+
+def encode(rows: Rows, deliveries: Deliveries) -> list[dict[str, object]]:
+    mistakes: list[str] = []
+    encoded = [_encode_row(number, row, deliveries, mistakes) for number, row in enumerate(_each(rows))]
+    if mistakes:
+        more = len(mistakes) - _MOST_MISTAKES_SHOWN
+        shown = mistakes[:_MOST_MISTAKES_SHOWN] + ([f"and {more} more"] if more > 0 else [])
+        raise BadInput("\n  ".join(["nothing was sent:", *shown]))
+    return encoded
+
+
+def _each(rows: Rows) -> Iterable[object]:
+    if isinstance(rows, str | Mapping):
+        raise BadInput(f"nothing was sent: a book is a list of rows or a DataFrame, not a {type(rows).__name__}")
+    if not isinstance(rows, Frame):
+        return rows
+    columns = list(rows.columns)
+    if len(set(columns)) < len(columns):
+        raise BadInput(f"nothing was sent: a column comes twice in {columns}")
+    return (dict(zip(columns, cells, strict=True)) for cells in rows.itertuples(index=False, name=None))
+
+
+def _encode_row(number: int, row: object, deliveries: Deliveries, mistakes: list[str]) -> dict[str, object]:
+    encoded: dict[str, object] = {"number": number}
+    cells = vars(row) if isinstance(row, Bid) else row
+    if not isinstance(cells, Mapping):
+        mistakes.append(f"row {number}: a row is a dict or a Bid, not a {type(row).__name__}")
+        return encoded
+    for column, value in {"lot": None, "amount": None, **cells}.items():
+        try:
+            if column in _DELIVERY:
+                _check_delivery(column, value, deliveries(str(cells.get("lot")).strip()))
+            elif (text := _cell(column, value)) is not None:
+                encoded[column] = text
+        except ValueError as error:
+            mistakes.append(f"row {number}, column {column}: {error}")
+    return encoded
+
+
+def _cell(column: str, value: object) -> str | None:
+    if column not in _COLUMNS:
+        raise ValueError(f"there is no such column, only {', '.join(_COLUMNS)}")
+    if value is None or (column not in ("amount", "deposit") and _is_gap(value)):
+        if column in ("lot", "amount"):
+            raise ValueError("it is empty")
+        return None
+    return _COLUMNS[column](value)
+
+
+def _check_delivery(column: str, value: object, delivery: Mapping[str, object] | None) -> None:
+    """A row that contradicts its lot was made for another day or direction."""
+    if value is None or _is_gap(value) or value == "":
+        return
+    if delivery is None:
+        raise ValueError("the auction has no lot of exactly this name")
+    listed = delivery[column]
+    given = datetime.fromisoformat(value) if column == "delivery_start" and isinstance(value, str) else value
+    if given not in (listed, str(listed)):
+        raise ValueError(f"the lot is listed with {listed}, not {value}")
+
+
+def _is_gap(value: object) -> bool:
+    """pandas fills empty cells with these. In money they are more likely a calculation that failed."""
+    return not isinstance(value, str) and str(value) in ("nan", "<NA>", "NaT")
+
+
+def _number(value: object) -> Decimal:
+    # Text such as 1.000 is a thousand to some writers. A float prints as the shortest decimal that gives it back.
+    if not (_WRITTEN if isinstance(value, str) else _PRINTED).fullmatch(str(value)):
+        raise ValueError(f"{value!r} is not a number such as 12 or 1234.50")
+    number = Decimal(str(value))
+    if number < 0:
+        raise ValueError(f"{value} is negative")
+    return number.copy_abs()
+
+
+def _money(value: object) -> str:
+    number = _number(value)
+    text = f"{number:.2f}"
+    if Decimal(text) != number:
+        raise ValueError(f"{value} is not a whole number of cents, so round it first")
+    return text
+
+
+def _whole(value: object) -> str:
+    number = _number(value)
+    if number != int(number) or number < 1:
+        raise ValueError(f"{value} is not a whole number from 1")
+    return str(int(number))
+
+
+def _text(value: object) -> str:
+    if isinstance(value, bool) or not isinstance(value, str | Integral):
+        raise ValueError(f"{value!r} is not text")
+    return str(value)
+
+
+def _line(value: object) -> str:
+    return value if isinstance(value, str) else _whole(value)
+
+
+_COLUMNS: dict[str, Callable[[object], str]] = {
+    "lot": _text,
+    "amount": _money,
+    "quantity": _whole,
+    "deposit": _money,
+    "reference": _text,
+    "line": _line,
+}
+# A book that was listed has these too, and can be set again as it is.
+_DELIVERY = {"border", "eic", "delivery_start", "minutes"}

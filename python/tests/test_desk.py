@@ -1,0 +1,164 @@
+"""A trader's day, against a real desk."""
+
+import os
+import signal
+from datetime import datetime
+from decimal import Decimal
+from pathlib import Path
+
+import httpx
+import jsonschema
+import pandas
+import pytest
+import yaml
+
+import gavel_desk
+from gavel_desk import BadInput, Cancelled, Declined, Desk, NeedsAttention, Unconfirmed
+
+BOOK = [
+    {"lot": "first", "amount": Decimal("9"), "quantity": 81, "reference": "süd"},
+    {"lot": "first", "amount": 5.01, "quantity": 40, "reference": "base"},
+    {"lot": "second", "amount": "3.00", "quantity": 21},
+    {"lot": "cable", "amount": 50},
+]
+STANDING = {"first 9.00 81 süd", "first 5.01 40 base", "second 3.00 21 ", "cable 50.00 None "}
+
+
+def standing(auction):
+    return {f"{bid.lot} {bid.amount} {bid.quantity} {bid.reference}" for bid in auction.book()}
+
+
+def counts(booked):
+    return booked.placed, booked.changed, booked.withdrawn, booked.unchanged
+
+
+def test_the_package_is_the_installed_wheel_with_its_types():
+    assert "site-packages" in gavel_desk.__file__
+    assert Path(gavel_desk.__file__).with_name("py.typed").exists()
+
+
+def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
+    auction = desk.auction(market.list("long"))
+    assert [(lot.lot, lot.offered_mw) for lot in auction.lots()] == [("first", 100), ("second", 100), ("cable", None)]
+    assert counts(auction.set_book(BOOK)) == (4, 0, 0, 0)
+    assert auction.statement().exposure == Decimal("248.00")
+    assert counts(auction.set_book(auction.book())) == (0, 0, 0, 4)
+
+    for row, cause in [
+        ({"lot": "third", "amount": 1, "quantity": 1}, "row 1, column lot"),
+        ({"lot": "first", "amount": 1, "quantity": float("nan")}, "row 1, column quantity"),
+        ({"lot": "first", "amount": 1, "quantity": 2**40}, "row 1: .* is not from 1 to"),
+        ({"lot": "first", "amount": 1e30, "quantity": 1}, "row 1: .* is above the limit"),
+        ({"lot": "first", "amount": 501, "quantity": 1}, r"allow=\['range'\]"),
+        ({"lot": "first", "amount": 500, "quantity": 100}, "the exposure would rise by 12252.00"),
+        (BOOK[1] | {"border": "FR>DE"}, "row 1, column border: .* DE>FR"),
+        (BOOK[1] | {"delivery_start": "2027-03-02T00:00Z"}, "row 1, column delivery_start"),
+        (BOOK[1] | {"minutes": 60}, "row 1, column minutes"),
+    ]:
+        with pytest.raises(BadInput, match=cause):
+            auction.set_book([BOOK[0], row])
+    assert standing(auction) == STANDING
+
+    frame = pandas.DataFrame(auction.book()).query("lot != 'second'").copy()
+    frame.loc[frame.lot == "cable", "amount"] = Decimal("501")
+    assert counts(auction.set_book(frame, allow=["range"])) == (0, 1, 1, 2)
+    assert standing(auction) == {"first 9.00 81 süd", "first 5.01 40 base", "cable 501.00 None "}
+    assert counts(auction.withdraw_all()) == (0, 0, 3, 0)
+    assert auction.book() == []
+    with pytest.raises(TimeoutError):
+        auction.awards(timeout=0.1)
+
+
+def set_before_the_close(market, desk, seconds=5):
+    """A close that comes first on a slow machine has shown nothing, so the next is later."""
+    auction = desk.auction(market.list(f"day-{seconds}", close=f"+{seconds}s"))
+    try:
+        auction.set_book([*BOOK, {"lot": "second", "amount": 90, "quantity": 5}])
+        auction.set_book(pandas.DataFrame(BOOK))
+    except gavel_desk.DeskError:
+        if datetime.now(auction.close.tzinfo) < auction.close or seconds > 60:
+            raise
+        return set_before_the_close(market, desk, 4 * seconds)
+    return auction
+
+
+def test_awards_have_megawatts_deliveries_references_and_charges(market, desk):
+    auction = set_before_the_close(market, desk)
+    first, _, _ = awards = auction.awards(timeout=300)
+    assert [(award.lot, award.price, award.won_mw, award.asked_mw, award.charge) for award in awards] == [
+        ("first", Decimal("5.01"), 100, 121, Decimal("125.25")),
+        ("second", Decimal("1.00"), 21, 21, Decimal("5.25")),
+        ("cable", Decimal("50.00"), None, None, Decimal("50.00")),
+    ]
+    assert (first.border, first.delivery_start.isoformat(), first.minutes) == ("DE>FR", "2027-03-02T00:00:00+01:00", 15)
+    assert [(bid.reference, bid.filled) for bid in first.bids] == [("süd", 81), ("base", 19)]
+    with pytest.raises(Declined):
+        auction.withdraw_all()
+    assert standing(auction) == STANDING
+
+
+def test_a_postponed_book_is_not_said_to_stand(market, desk):
+    rows = [row | {"deposit": 900} for row in BOOK]
+    old = desk.auction(market.list("storm", collateral="deposit"))
+    old.set_book(rows)
+    market.gavel("exchange cancel storm --reason storm")
+    for read in (old.book, old.awards):
+        with pytest.raises(Cancelled):
+            read()
+    new = desk.auction(market.list("storm", close="+3h", collateral="deposit"))
+    with pytest.raises(NeedsAttention):
+        new.book()
+    new.set_book(rows[:1])
+    assert [(bid.reference, bid.deposit) for bid in new.book()] == [("süd", 900)]
+
+
+def test_the_answers_are_as_the_openapi_file_says(market, desk, address):
+    api = yaml.safe_load((Path(__file__).parents[2] / "docs/desk-api.yaml").read_text())
+    for schema in api["components"]["schemas"].values():
+        schema["additionalProperties"] = False
+    origin, token = address.split("/#")
+    settled = next((each for each in desk.auctions() if each.stage == "settled"), None)
+    settled = settled or set_before_the_close(market, desk)
+    settled.awards(timeout=300)
+    still_open = desk.auction(market.list("api"))
+    rows = [{"lot": "first", "amount": "2.00", "quantity": "3"}]
+    form = {"json": {"kind": "replace", "rows": rows}}
+    bodies = {
+        "setBook": {"json": {"rows": rows}},
+        "plan": form,
+        "send": form,
+        "readFile": {"content": "lot,amount\na,1"},
+    }
+    del api["paths"]["/api/answers/{ticket}"]
+    with httpx.Client(
+        base_url=origin, headers={"authorization": f"Bearer {token}"}, trust_env=False, timeout=60
+    ) as http:
+        for path, methods in api["paths"].items():
+            [(method, operation)] = methods.items()
+            name = operation["operationId"]
+            auction = settled if name in ("bids", "end", "awards") else still_open
+            reply = http.request(method, path.format(auction=auction.id, kind="book"), **bodies.get(name, {}))
+            schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
+            jsonschema.validate(reply.json(), schema | {"components": api["components"]})
+
+
+def test_without_a_quorum_no_book_is_confirmed_and_the_next_one_stands(market, desk, address):
+    auction = desk.auction(market.list("outage"))
+    frozen = [process["pid"] for process in market.gavel("cluster status")["processes"][:2]]
+    with Desk(address, timeout=3) as hasty:
+        same = hasty.auction("outage")
+        try:
+            for pid in frozen:
+                os.kill(pid, signal.SIGSTOP)
+            with pytest.raises(Unconfirmed):
+                same.set_book([{"lot": "cable", "amount": 400}])
+        finally:
+            for pid in frozen:
+                os.kill(pid, signal.SIGCONT)
+    auction.set_book(BOOK)
+    assert standing(auction) == STANDING
+
+
+def test_an_old_token_is_declined(address):
+    with Desk(address + "0") as desk, pytest.raises(Declined, match="new at every start"):
+        desk.auctions()

@@ -1,0 +1,111 @@
+"""Bad rows, and the answers that a real desk seldom gives, against a stand-in for it."""
+
+import json
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
+
+import pandas
+import pytest
+
+from gavel_desk import BadInput, Desk, NeedsAttention, Unavailable, Unconfirmed
+
+ROW = {"lot": "first", "amount": 1}
+AUCTION = {"id": "00", "name": "day", "stage": "open", "closeNs": "1"}
+
+
+class StandIn(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.server.paths.append(self.path)
+        self.rfile.read(int(self.headers.get("content-length", 0)))
+        status, body = self.server.answer
+        if status:
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
+
+    do_POST = do_GET
+
+
+@pytest.fixture
+def server():
+    with HTTPServer(("127.0.0.1", 0), StandIn) as server:
+        server.paths = []
+        server.answer = 200, {"auctions": [AUCTION]}
+        server.origin = f"http://127.0.0.1:{server.server_port}"
+        Thread(target=server.serve_forever, args=[0.005]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.fixture
+def auction(server):
+    with Desk(server.origin + "/#token") as desk:
+        yield desk.auction("day")
+
+
+@pytest.mark.parametrize(
+    ("cells", "cause"),
+    [
+        ({"amount": 0.1 + 0.2}, "amount: 0.30000000000000004 is not a whole number of cents"),
+        ({"amount": Decimal("1.005")}, "amount: 1.005 is not a whole number of cents"),
+        ({"amount": float("nan")}, "amount: nan is not a number"),
+        ({"amount": float("inf")}, "amount: inf is not a number"),
+        ({"amount": Decimal("1e999999999")}, "amount: .* is not a number"),
+        ({"amount": True}, "amount: True is not a number"),
+        ({"amount": "1.000"}, "amount: '1.000' is not a number"),
+        ({"amount": -1}, "amount: -1 is negative"),
+        ({"amount": None}, "amount: it is empty"),
+        ({"deposit": float("nan")}, "deposit: nan is not a number"),
+        ({"quantity": 1.5}, "quantity: 1.5 is not a whole number"),
+        ({"lot": float("nan")}, "lot: it is empty"),
+        ({"price": 2}, "price: there is no such column"),
+    ],
+)
+def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, cells, cause):
+    with pytest.raises(BadInput, match="row 1, column " + cause):
+        auction.set_book([ROW, ROW | cells])
+    assert server.paths == ["/api/overview"]
+
+
+@pytest.mark.parametrize(
+    "rows", [{}, "", [("a", 1)], pandas.DataFrame([["a", 1, 2]], columns=["lot", "amount", "amount"])]
+)
+def test_what_is_no_book_withdraws_nothing(server, auction, rows):
+    with pytest.raises(BadInput):
+        auction.set_book(rows)
+    assert server.paths == ["/api/overview"]
+
+
+@pytest.mark.parametrize(
+    ("status", "body", "error"),
+    [
+        (200, {"verdict": "unconfirmed", "reasons": ["no receipt"]}, Unconfirmed),
+        (200, {"verdict": "needs_attention", "reasons": ["overridden"]}, NeedsAttention),
+        (200, b'{"verdict": "confirmed", "rea', Unconfirmed),
+        (500, {"detail": "a bug"}, Unconfirmed),
+        (None, None, Unconfirmed),
+        (503, {"detail": "no quorum"}, Unavailable),
+    ],
+)
+def test_only_a_confirmed_book_returns(server, auction, status, body, error):
+    server.answer = status, body
+    with pytest.raises(error):
+        auction.set_book([ROW])
+
+
+@pytest.mark.parametrize(("state", "doubt"), [("unconfirmed", {}), ("acknowledged", {"doubt": "no quorum"})])
+def test_a_book_in_doubt_is_not_listed(server, auction, state, doubt):
+    server.answer = 200, {"auction": AUCTION, "bids": [{"state": state}], "caveats": {"alerts": []} | doubt}
+    with pytest.raises(Unconfirmed):
+        auction.book()
+
+
+def test_no_call_goes_through_a_proxy(server, monkeypatch):
+    for name in ("http_proxy", "https_proxy", "all_proxy", "no_proxy"):
+        for spelling in (name, name.upper()):
+            monkeypatch.setenv(spelling, "" if name == "no_proxy" else server.origin)
+    with Desk(server.origin + "/#token") as desk:
+        desk.auctions()
+    # A proxy is asked for the whole URL.
+    assert server.paths == ["/api/overview"]
