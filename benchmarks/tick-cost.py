@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Finds what a validator's CPU time follows: CPU = a * ticks + b * seconds + c * bids.
 
-It rehearses one day on this machine, whose rate of bids goes up in steps while the time between ticks
+It rehearses one day on this machine, whose rate of bids goes up in steps while the delay of ticks
 alternates. Every 4 s it reads each thread's time from /proc, so it needs Linux. The packet counts are the
-whole network namespace's. A release before 4.0.0 ignores the forced spacing, so its ticks' cost is in b.
+whole network namespace's. A release before 4.0.0 neither delays nor counts ticks, so their cost is in b.
 
     benchmarks/tick-cost.py            21 validators, for 32 cores
     benchmarks/tick-cost.py --short    7 validators, for 6 cores
@@ -22,7 +22,7 @@ from collections import Counter
 from datetime import datetime, timezone
 from pathlib import Path
 
-TURN_S = 4  # As in the rehearsal's ForcedSpacing.
+TURN_S = 4  # As in the rehearsal's TickDelay.
 LEAD_S = 8  # At the highest rate and not measured, so that the compiler sees the real auction first.
 TAIL_S = 12  # Not in the fit, since validators and clients work differently near the close.
 STANDARD_DAY_BIDS = 1_500_000
@@ -53,7 +53,7 @@ def parse_options():
     parser.add_argument("--gavel", default="./gavel", help="the program to measure")
     parser.add_argument("--validators", type=int, default=21)
     parser.add_argument("--rates", type=numbers, default=[1500, 5000, 12000], help="bids a second")
-    parser.add_argument("--spacings", type=numbers, default=[17, 34], help="ms between ticks")
+    parser.add_argument("--delays", type=numbers, default=[11, 22], help="ms that a tick takes to arrive")
     parser.add_argument("--step", type=int, default=24, help="seconds at each rate")
     parser.add_argument("--own-connections", action="store_true")
     parser.add_argument("--jvm-flag", action="append", default=[], help="for the validators, such as a profiler")
@@ -184,7 +184,7 @@ def main():
         times = write_day(options, work / "day")
         # A validator sizes its pools and its ticks by its cores, so it is told of the four that it should have.
         flags = [f"-Xmx{max(900, len(times) // 400)}m", "-XX:ActiveProcessorCount=4",
-                 f"-Dgavel.tickSpacingMs={','.join(map(str, options.spacings))}", *options.jvm_flag]
+                 f"-Dgavel.tickDelayMs={','.join(map(str, options.delays))}", *options.jvm_flag]
         command = [options.gavel, "rehearse", work / "day", "--out", record, "--scratch", work,
                    *(f"--jvm-flag={flag}" for flag in flags), *["--own-connections"] * options.own_connections]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as rehearsal:

@@ -1,4 +1,6 @@
 package gavel.rehearsal.cluster;
+import gavel.core.message.LaneMessage;
+import java.time.Duration;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -9,22 +11,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** A real host behind a wrong clock and a partition, whose ticks may be held apart. */
+/** A real host behind a wrong clock and a partition, whose ticks may be delayed. */
 final class HandicappedHost extends ForwardingHost {
     private final Supplier<Handicap> handicap;
-    private final ForcedSpacing spacing;
+    private final TickDelay tickDelay;
 
-    HandicappedHost(Host real, Supplier<Handicap> handicap, ForcedSpacing spacing) {
+    HandicappedHost(Host real, Supplier<Handicap> handicap, TickDelay tickDelay) {
         super(real);
         this.handicap = handicap;
-        this.spacing = spacing;
+        this.tickDelay = tickDelay;
     }
 
-    @Override
-    public int threshold(Threshold threshold) {
-        int usual = host.threshold(threshold);
-        return threshold == Threshold.TICK_SPACING_MS ? spacing.msAt(host.wallNs(), usual) : usual;
-    }
+    
 
     @Override
     public long wallNs() {
@@ -33,6 +31,11 @@ final class HandicappedHost extends ForwardingHost {
 
     @Override
     public void send(List<Peer> to, Message message) {
+Duration delay = message instanceof LaneMessage.Tick ? tickDelay.at(host.wallNs()) : Duration.ZERO;
+if (delay.isZero()) { sendNow(to, message); } else { host.after(delay, () -> sendNow(to, message)); }
+}
+
+private void sendNow(List<Peer> to, Message message) {
         Set<Integer> cutOff = handicap.get().cutOffFrom();
         host.send(
                 cutOff.isEmpty()

@@ -98,7 +98,7 @@ public final class RehearsedValidator {
                 ClusterFile.read(config.cluster()),
                 self,
                 KeyFolder.open(config.keys()).signingKey(),
-                new HandicappedHost(real, () -> handicap, ForcedSpacing.fromFlag()));
+                new HandicappedHost(real, () -> handicap, TickDelay.fromFlag()));
         liar = wrapped;
         adopt(handicap);
         return wrapped;
@@ -109,7 +109,7 @@ public final class RehearsedValidator {
                 seat.cluster(),
                 seat.site().self(),
                 seat.identity(),
-                new HandicappedHost(real, () -> Handicap.NONE, ForcedSpacing.NONE));
+                new HandicappedHost(real, () -> Handicap.NONE, TickDelay.NONE));
     }
 
     private boolean hears(Peer from, Message message) {
