@@ -36,7 +36,21 @@ public class WireTest {
 
     private static final Line LINE = new Line(1, "é", List.of(2L), Optional.of(3));
 
-    @Test
+    public record Numbers(List<Integer> values) {}
+
+public record PackedNumbers(@Packed(Integer.BYTES) byte[] values) {}
+
+@Test
+void aPackedListHasTheBytesOfAPlainOneAndCannotClaimMoreThanThereAre() {
+byte[] bytes = Wire.encode(new Numbers(List.of(1, -2, 300)));
+assertThat(Wire.encode(Wire.decode(PackedNumbers.class, bytes))).isEqualTo(bytes);
+// Four times this count overflows to the true length.
+bytes[0] = 0x40;
+assertThatThrownBy(() -> Wire.decode(PackedNumbers.class, bytes)).isInstanceOf(MalformedException.class);
+assertThatThrownBy(() -> Wire.decode(Numbers.class, bytes)).isInstanceOf(MalformedException.class);
+}
+
+@Test
     void aRecordIsItsTagAndItsComponentsInOrder() {
         byte[] bytes = Wire.encode(Shape.class, LINE);
         assertThat(HexFormat.of().formatHex(bytes))

@@ -8,7 +8,7 @@
  *       That holds every {@code Lane} in memory, over the {@code LaneStore}. Its {@code VoteCollector} makes the
  *       certificates, and its {@code LeafIndex} finds an entry by its bytes.
  *   <li>The {@link gavel.core.lane.Voter} decides the votes and acks. It has the rules that receipts rest on.
- *   <li>After one sync, the {@code Proposer} makes this process's next batch, and all of it leaves in one message.
+ *   <li>After one sync, the {@code Proposer} makes this process's next batch if the {@code Waves} allow, and all of it leaves in one message.
  * </ol>
  *
  * <p>Behind the ticks, the {@code Checker} checks the bids' signatures that {@code Vouchers} do not cover, and shows the
