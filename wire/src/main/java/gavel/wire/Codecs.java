@@ -38,12 +38,29 @@ final class Codecs {
             (v, out) -> putCounted(((String) v).getBytes(StandardCharsets.UTF_8), out),
             in -> 2 * (Scale.ARRAY + Scale.skip(in, count(in))));
     /** Every vote has such a list, so it has a loop of its own, with no call through a handle for each number. */
-private static final Codec INTS = Codec.of(
-in -> { Integer[] values = new Integer[count(in, Integer.BYTES)]; for (int i = 0; i < values.length; i++) { values[i] = in.getInt(); } return List.of(values); },
-(v, out) -> { Object[] values = ((List<?>) v).toArray(); out.putInt(values.length); for (Object value : values) { out.putInt((int) value); } },
-in -> { int count = count(in, Integer.BYTES); return Scale.LIST + Scale.skip(in, count * Integer.BYTES) + (long) count * (Scale.LIST_SLOT + Scale.OBJECT); });
+    private static final Codec INTS = Codec.of(
+            in -> {
+                Integer[] values = new Integer[count(in, Integer.BYTES)];
+                for (int i = 0; i < values.length; i++) {
+                    values[i] = in.getInt();
+                }
+                return List.of(values);
+            },
+            (v, out) -> {
+                Object[] values = ((List<?>) v).toArray();
+                out.putInt(values.length);
+                for (Object value : values) {
+                    out.putInt((int) value);
+                }
+            },
+            in -> {
+                int count = count(in, Integer.BYTES);
+                return Scale.LIST
+                        + Scale.skip(in, count * Integer.BYTES)
+                        + (long) count * (Scale.LIST_SLOT + Scale.OBJECT);
+            });
 
-private static final Map<Class<?>, Codec> BASIC = Map.of(
+    private static final Map<Class<?>, Codec> BASIC = Map.of(
             int.class, INT,
             Integer.class, boxed(INT),
             long.class, LONG,
@@ -150,18 +167,25 @@ private static final Map<Class<?>, Codec> BASIC = Map.of(
     }
 
     private static Codec component(RecordComponent component) {
-Packed packed = component.getAnnotation(Packed.class);
-if (packed != null) { return packed(packed.value()); }
-return component.isAnnotationPresent(Added.class) ? added(component) : of(component.getGenericType());
-}
+        Packed packed = component.getAnnotation(Packed.class);
+        if (packed != null) {
+            return packed(packed.value());
+        }
+        return component.isAnnotationPresent(Added.class) ? added(component) : of(component.getGenericType());
+    }
 
-private static Codec packed(int size) {
-return Codec.of(in -> take(in, count(in, size) * size),
-(v, out) -> { byte[] bytes = (byte[]) v; out.putInt(bytes.length / size); out.put(bytes); },
-in -> Scale.ARRAY + Scale.skip(in, count(in, size) * size));
-}
+    private static Codec packed(int size) {
+        return Codec.of(
+                in -> take(in, count(in, size) * size),
+                (v, out) -> {
+                    byte[] bytes = (byte[]) v;
+                    out.putInt(bytes.length / size);
+                    out.put(bytes);
+                },
+                in -> Scale.ARRAY + Scale.skip(in, count(in, size) * size));
+    }
 
-private static Codec sealed(Class<?> type) {
+    private static Codec sealed(Class<?> type) {
         Map<Integer, Codec> byTag = new HashMap<>();
         Map<Class<?>, Integer> tags = new HashMap<>();
         for (Class<?> member : members(type)) {
@@ -261,9 +285,11 @@ private static Codec sealed(Class<?> type) {
         return choice;
     }
 
-    private static int count(ByteBuffer in) { return count(in, 1); }
+    private static int count(ByteBuffer in) {
+        return count(in, 1);
+    }
 
-/** A count never exceeds the bytes that remain, so a short message cannot ask for a large allocation. */
+    /** A count never exceeds the bytes that remain, so a short message cannot ask for a large allocation. */
     private static int count(ByteBuffer in, int leastBytesEach) {
         int count = in.getInt();
         if (count < 0 || count > in.remaining() / leastBytesEach) {

@@ -38,19 +38,19 @@ public class WireTest {
 
     public record Numbers(List<Integer> values) {}
 
-public record PackedNumbers(@Packed(Integer.BYTES) byte[] values) {}
+    public record PackedNumbers(@Packed(Integer.BYTES) byte[] values) {}
 
-@Test
-void aPackedListHasTheBytesOfAPlainOneAndCannotClaimMoreThanThereAre() {
-byte[] bytes = Wire.encode(new Numbers(List.of(1, -2, 300)));
-assertThat(Wire.encode(Wire.decode(PackedNumbers.class, bytes))).isEqualTo(bytes);
-// Four times this count overflows to the true length.
-bytes[0] = 0x40;
-assertThatThrownBy(() -> Wire.decode(PackedNumbers.class, bytes)).isInstanceOf(MalformedException.class);
-assertThatThrownBy(() -> Wire.decode(Numbers.class, bytes)).isInstanceOf(MalformedException.class);
-}
+    @Test
+    void aPackedListHasTheBytesOfAPlainOneAndCannotClaimMoreThanThereAre() {
+        byte[] bytes = Wire.encode(new Numbers(List.of(1, -2, 300)));
+        assertThat(Wire.encode(Wire.decode(PackedNumbers.class, bytes))).isEqualTo(bytes);
+        // Four times this count overflows to the true length.
+        bytes[0] = 0x40;
+        assertThatThrownBy(() -> Wire.decode(PackedNumbers.class, bytes)).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> Wire.decode(Numbers.class, bytes)).isInstanceOf(MalformedException.class);
+    }
 
-@Test
+    @Test
     void aRecordIsItsTagAndItsComponentsInOrder() {
         byte[] bytes = Wire.encode(Shape.class, LINE);
         assertThat(HexFormat.of().formatHex(bytes))

@@ -99,9 +99,11 @@ public final class Admission {
     }
 
     /** How many entries wait for a batch. */
-public int waiting() { return queue.size(); }
+    public int waiting() {
+        return queue.size();
+    }
 
-/** Starts the check of the latest entries, so that this tick's batch can have them. */
+    /** Starts the check of the latest entries, so that this tick's batch can have them. */
     public void checkForTick() {
         queue.checkForTick();
     }

@@ -95,9 +95,11 @@ final class EntryQueue {
         }
     }
 
-    int size() { return unchecked.size() + checked.size(); }
+    int size() {
+        return unchecked.size() + checked.size();
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return unchecked.isEmpty() && checked.isEmpty();
     }
 

@@ -274,7 +274,9 @@ public final class Lanes {
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         if (owner != null && open.getAsBoolean()) {
-            if (owner.proposer().takeTurnToAskForVotes()) { repair.askForVotes(owner.proposer().id()); }
+            if (owner.proposer().takeTurnToAskForVotes()) {
+                repair.askForVotes(owner.proposer().id());
+            }
 
             owner.admission().advance();
             owner.admission().expireWithoutTicks();
@@ -355,7 +357,7 @@ public final class Lanes {
         BatchId lowest = batches.getFirst().batch();
         replica.find(lowest.lane()).ifPresent(lane -> {
             ticks.voter().voteAgain(lane);
-            
+
             if (lane.height() < lowest.number() - 1) {
                 repair.askCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lane.height() + 1)));
             }
@@ -376,8 +378,6 @@ public final class Lanes {
         onCertified.run();
         ticks.wake();
     }
-
-    
 
     private void charge(int peer, int signatures) {
         if (signatures > 0) {

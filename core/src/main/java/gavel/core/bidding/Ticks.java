@@ -1,5 +1,4 @@
 package gavel.core.bidding;
-import gavel.core.lane.Waves;
 
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
@@ -12,6 +11,7 @@ import gavel.core.lane.TickInbox;
 import gavel.core.lane.Ticker;
 import gavel.core.lane.Voter;
 import gavel.core.lane.Vouchers;
+import gavel.core.lane.Waves;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.Pace;
 import gavel.core.receipt.Receipts;
@@ -41,12 +41,12 @@ final class Ticks implements Ticker.Steps {
     private final Checker checker;
     private final Ticker ticker;
     private final Waves waves;
-private final Voter voter;
+    private final Voter voter;
     private final Meter.Stopwatch watch;
     private Voter.Decision decision = Voter.Decision.NOTHING;
     private @Nullable OwnLane owner;
     private boolean proposes;
-private boolean ended;
+    private boolean ended;
     private boolean draining;
     private boolean settling;
     private long settledNs;
@@ -78,7 +78,7 @@ private boolean ended;
         this.watch = self.host().meter().stopwatch();
         this.settledNs = self.host().monotonicNs() - Timer.BETWEEN_SETTLES.ns();
         this.ticker = new Ticker(self, this);
-this.waves = new Waves(self.host(), auction.listing().closeNs());
+        this.waves = new Waves(self.host(), auction.listing().closeNs());
         this.voter = new Voter(
                 self, replica, auction.listing().closeNs(), auction.hasLines(), stalled::has, this::wakeAfter);
     }
@@ -129,8 +129,10 @@ this.waves = new Waves(self.host(), auction.listing().closeNs());
             watch.lap(TickStep.SIGN);
         }
         if (owner != null) {
-proposes = waves.takeTurn(number, decided, owner.admission().waiting());
-if (proposes) { owner.admission().checkForTick(); }
+            proposes = waves.takeTurn(number, decided, owner.admission().waiting());
+            if (proposes) {
+                owner.admission().checkForTick();
+            }
             watch.lap(TickStep.CHECK);
         }
         if (!decided) {
@@ -160,7 +162,7 @@ if (proposes) { owner.admission().checkForTick(); }
         decision.votes().forEach(replica.votes()::add);
         decision.acks().ifPresent(acks -> receipts.onAcks(self.validator(), acks));
         boolean heldBack = speaks && owner != null && !proposes;
-if (batch.isPresent() || heldBack || replica.votes().hasNews()) {
+        if (batch.isPresent() || heldBack || replica.votes().hasNews()) {
             wake();
         }
         if (owner != null && speaks) {
@@ -171,12 +173,14 @@ if (batch.isPresent() || heldBack || replica.votes().hasNews()) {
     }
 
     private Optional<Batch> propose() {
-if (owner == null || !open.getAsBoolean()) { return Optional.empty(); }
-owner.proposer().recordNewCertificates();
-return proposes ? owner.admission().propose(self.host().wallNs()) : Optional.empty();
-}
+        if (owner == null || !open.getAsBoolean()) {
+            return Optional.empty();
+        }
+        owner.proposer().recordNewCertificates();
+        return proposes ? owner.admission().propose(self.host().wallNs()) : Optional.empty();
+    }
 
-void onTick(int sender, LaneMessage.Tick tick) {
+    void onTick(int sender, LaneMessage.Tick tick) {
         tick.acks().ifPresent(acks -> receipts.onAcks(sender, acks));
         inbox.add(sender, tick);
         if (ended) {

@@ -29,8 +29,8 @@ public enum Threshold {
     TICK_PATIENCE_MS(Timer.TICK_PATIENCE.ms()),
     /** Heads whose shares are put off in case a link comes. They are about a second's work for a shard. */
     DEFERRED_HEADS(131_072),
-/** From so long before the close, an owner proposes in every tick. */
-WAVES_END_MS(Timer.WAVES_END.ms()),
+    /** From so long before the close, an owner proposes in every tick. */
+    WAVES_END_MS(Timer.WAVES_END.ms()),
     /** Chunks whose witnesses' signatures are verified in one job. */
     BELIEVER_JOB(128),
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */

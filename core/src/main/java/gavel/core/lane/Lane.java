@@ -180,8 +180,12 @@ public final class Lane {
     }
 
     public boolean promised(BatchId batch) {
-        for (Promise promise : promises.getOrDefault(batch.number(), List.of())) { if (promise.batch().equals(batch)) { return true; } }
-return false;
+        for (Promise promise : promises.getOrDefault(batch.number(), List.of())) {
+            if (promise.batch().equals(batch)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Lowest first. */
@@ -230,7 +234,13 @@ return false;
         if (chain.size() < goal()) {
             missing.forEach((number, digest) -> wanted.add(new BatchId(id, number, digest)));
         }
-        for (List<Promise> rivals : promises.values()) { for (Promise promise : rivals) { if (misses(promise.batch())) { wanted.add(promise.batch()); } } }
+        for (List<Promise> rivals : promises.values()) {
+            for (Promise promise : rivals) {
+                if (misses(promise.batch())) {
+                    wanted.add(promise.batch());
+                }
+            }
+        }
         return wanted;
     }
 
@@ -359,8 +369,12 @@ return false;
     }
 
     private Optional<Held> loose(BatchId batch) {
-        for (Held held : loose.getOrDefault(batch.number(), List.of())) { if (held.id().equals(batch)) { return Optional.of(held); } }
-return Optional.empty();
+        for (Held held : loose.getOrDefault(batch.number(), List.of())) {
+            if (held.id().equals(batch)) {
+                return Optional.of(held);
+            }
+        }
+        return Optional.empty();
     }
 
     /** The certified digest in this place, if it is known. */

@@ -51,12 +51,12 @@ public final class Proposer {
 
     private final RunningMedian toCertificateNs = new RunningMedian();
     private @Nullable Held top;
-private long askedForVotesNs;
+    private long askedForVotesNs;
 
     public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
-this.askedForVotesNs = self.host().monotonicNs();
+        this.askedForVotesNs = self.host().monotonicNs();
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
     }
 
@@ -84,17 +84,19 @@ this.askedForVotesNs = self.host().monotonicNs();
     }
 
     /**
- * Says true once the lowest batch without a certificate has been out for several of the lane's usual rounds, and again after
- * each such time. When ticks are merely slow, more questions would only slow them further.
- */
-public boolean takeTurnToAskForVotes() {
-forgetCertified();
-long nowNs = self.host().monotonicNs();
-long patienceNs = 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
-boolean isDue = !uncertifiedSinceNs.isEmpty() && nowNs - uncertifiedSinceNs.getFirst() > patienceNs && nowNs - askedForVotesNs > patienceNs;
-askedForVotesNs = isDue ? nowNs : askedForVotesNs;
-return isDue;
-}
+     * Says true once the lowest batch without a certificate has been out for several of the lane's usual rounds, and again after
+     * each such time. When ticks are merely slow, more questions would only slow them further.
+     */
+    public boolean takeTurnToAskForVotes() {
+        forgetCertified();
+        long nowNs = self.host().monotonicNs();
+        long patienceNs = 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
+        boolean isDue = !uncertifiedSinceNs.isEmpty()
+                && nowNs - uncertifiedSinceNs.getFirst() > patienceNs
+                && nowNs - askedForVotesNs > patienceNs;
+        askedForVotesNs = isDue ? nowNs : askedForVotesNs;
+        return isDue;
+    }
 
     /**
      * A peer has acked on this certificate, and needs a record as early before it can let it go. Until that is certified
@@ -162,7 +164,7 @@ return isDue;
     }
 
     /** Notes the stamps that the next header will record. Call it in every tick, since the aims go by when it first sees them. */
-public void recordNewCertificates() {
+    public void recordNewCertificates() {
         while (!unrecorded.isEmpty()) {
             Unrecorded batch = unrecorded.getFirst();
             Optional<BatchCertificate> certificate =

@@ -44,7 +44,7 @@ public final class TickInbox {
     private final Allowances allowances;
     private final List<Arrival> waiting = new ArrayList<>();
     private final int[] weightBySender;
-private int waitingEntries;
+    private int waitingEntries;
 
     public TickInbox(Self self, Auction auction, Replica replica, Allowances allowances) {
         this.self = self;
@@ -57,7 +57,7 @@ private int waitingEntries;
 
     public void add(int sender, LaneMessage.Tick tick) {
         int entries = tick.batch().map(it -> it.entries().count()).orElse(0);
-int weight = VOTES_WEIGHT * tick.votes().size() + entries;
+        int weight = VOTES_WEIGHT * tick.votes().size() + entries;
         if (waiting.size() < MOST_WAITING
                 && weightBySender[sender] + weight <= MOST_FROM_A_PEER
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
@@ -66,20 +66,22 @@ int weight = VOTES_WEIGHT * tick.votes().size() + entries;
                     tick,
                     new EarlyTree(self.host(), tick.batch().map(Batch::entries).orElse(Entries.NONE))));
             weightBySender[sender] += weight;
-waitingEntries += entries;
+            waitingEntries += entries;
         }
     }
 
     /** Whether it is worth a drain of its own before the tick's. */
     public boolean isHeavy() {
-return waitingEntries >= self.host().threshold(Threshold.SLICE)
+        return waitingEntries >= self.host().threshold(Threshold.SLICE)
                 && waiting.stream().noneMatch(arrival -> arrival.tree().isWithAWorker());
-
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */
     public void drain() {
-if (waiting.isEmpty()) { replica.countVotes(); return; }
+        if (waiting.isEmpty()) {
+            replica.countVotes();
+            return;
+        }
         List<Check> checks = new ArrayList<>();
         for (Arrival arrival : waiting) {
             arrival.tick().votes().forEach(list -> checks.add(check(arrival.sender(), list)));
@@ -91,7 +93,7 @@ if (waiting.isEmpty()) { replica.countVotes(); return; }
                     .ifPresent(batch -> checks.add(check(arrival.sender(), batch, arrival.tree())));
         }
         waiting.clear();
-waitingEntries = 0;
+        waitingEntries = 0;
         Arrays.fill(weightBySender, 0);
         List<Check> sound = sound(checks);
         sound.stream().filter(Check::isVote).forEach(check -> check.take().run());

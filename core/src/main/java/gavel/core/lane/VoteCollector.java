@@ -56,10 +56,10 @@ public final class VoteCollector {
     private final Map<Integer, Votes> latest = new TreeMap<>();
 
     /** A tick's lists nearly all name the same batches, so those are decoded and looked up once. */
-private final List<BatchVotes> lastTallies = new ArrayList<>();
+    private final List<BatchVotes> lastTallies = new ArrayList<>();
 
-private Votes.@Nullable Batches lastBatches;
-private Boots usualBoots;
+    private Votes.@Nullable Batches lastBatches;
+    private Boots usualBoots;
     private long floorNs;
 
     VoteCollector(Cluster cluster) {
@@ -97,27 +97,30 @@ private Boots usualBoots;
     }
 
     private List<BatchVotes> talliesOf(Votes.Batches batches) {
-if (!batches.equals(lastBatches)) {
-lastBatches = batches;
-lastTallies.clear();
-for (BatchId batch : batches.ids()) {
-lastTallies.add(byBatch.computeIfAbsent(batch, id -> new BatchVotes(id, cluster.size())));
-}
-}
-return lastTallies;
-}
+        if (!batches.equals(lastBatches)) {
+            lastBatches = batches;
+            lastTallies.clear();
+            for (BatchId batch : batches.ids()) {
+                lastTallies.add(byBatch.computeIfAbsent(batch, id -> new BatchVotes(id, cluster.size())));
+            }
+        }
+        return lastTallies;
+    }
 
-/** Whether this very list has been counted, and so verified. */
-boolean remembers(Votes votes) {
-if (votes.belongsTo(cluster)) {
-for (Counted counted : remembered.get(votes.validator())) {
-if (counted.votes().timeNs() == votes.timeNs() && counted.votes().equals(votes)) { return true; }
-}
-}
-return false;
-}
+    /** Whether this very list has been counted, and so verified. */
+    boolean remembers(Votes votes) {
+        if (votes.belongsTo(cluster)) {
+            for (Counted counted : remembered.get(votes.validator())) {
+                if (counted.votes().timeNs() == votes.timeNs()
+                        && counted.votes().equals(votes)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 
-/** Takes only the time of a list, which anyone may have passed on. */
+    /** Takes only the time of a list, which anyone may have passed on. */
     void time(Votes votes) {
         latest.merge(votes.validator(), votes, (old, _) -> old.timeNs() >= votes.timeNs() ? old : votes);
     }
@@ -175,8 +178,8 @@ return false;
     /** The lists that show the floor to anyone. */
     List<Votes> floorProof() {
         List<Votes> lists = new ArrayList<>(latest.values());
-lists.sort((one, other) -> Long.compare(other.timeNs(), one.timeNs()));
-return lists.subList(0, Math.min(lists.size(), cluster.overlap()));
+        lists.sort((one, other) -> Long.compare(other.timeNs(), one.timeNs()));
+        return lists.subList(0, Math.min(lists.size(), cluster.overlap()));
     }
 
     /** Nearly all lists have the same boots, and one copy of them is quick to compare. */
@@ -201,7 +204,7 @@ return lists.subList(0, Math.min(lists.size(), cluster.overlap()));
                 heard.byValidator[votes.validator()] = null;
                 if (--heard.count == 0) {
                     byBatch.remove(heard.batch);
-lastBatches = null;
+                    lastBatches = null;
                 }
             }
         }

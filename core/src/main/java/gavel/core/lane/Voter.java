@@ -244,11 +244,15 @@ public final class Voter {
     }
 
     private boolean areBacked(Lane lane, List<Stamp> records, long floorNs) {
-for (Stamp record : records) { if (!isBacked(lane, record, floorNs)) { return false; } }
-return true;
-}
+        for (Stamp record : records) {
+            if (!isBacked(lane, record, floorNs)) {
+                return false;
+            }
+        }
+        return true;
+    }
 
-/** A record can be neither earlier than a true stamp, nor later than an honest clock. */
+    /** A record can be neither earlier than a true stamp, nor later than an honest clock. */
     private boolean isBacked(Lane lane, Stamp record, long floorNs) {
         if (lane.backs(record) && record.stampNs() <= floorNs) {
             return true;

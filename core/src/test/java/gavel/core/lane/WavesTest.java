@@ -1,8 +1,8 @@
 package gavel.core.lane;
 
-import gavel.core.ManualHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.ManualHost;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
 import java.time.Duration;
@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class WavesTest {
     private final ManualHost host = new ManualHost();
-    private final Waves waves = new Waves(host, host.wallNs() + Timer.WAVES_END.ns() + Duration.ofSeconds(1).toNanos());
+    private final Waves waves = new Waves(
+            host, host.wallNs() + Timer.WAVES_END.ns() + Duration.ofSeconds(1).toNanos());
 
     @BeforeEach
     void proposeOnce() {
@@ -21,7 +22,8 @@ class WavesTest {
 
     @Test
     void anOwnerProposesOnceInEachWaveEvenIfItSkipsThatWavesFirstTick() {
-        assertThat(LongStream.of(4, 5, 6, 7, 8, 10, 11, 12).filter(tick -> waves.takeTurn(tick, true, 1))).containsExactly(6L, 10L, 12L);
+        assertThat(LongStream.of(4, 5, 6, 7, 8, 10, 11, 12).filter(tick -> waves.takeTurn(tick, true, 1)))
+                .containsExactly(6L, 10L, 12L);
     }
 
     @Test

@@ -69,19 +69,20 @@ class RepairTest {
     }
 
     @Test
-void itAsksAFewPeersForTheCertificateAndNobodySendsOneUnasked() {
-bench.submit(bid(1));
-bench.run(200);
-LaneId own = bench.ownBatches().getFirst().id().lane();
-assertThat(bench.host.take(LaneMessage.AskCertificates.class)).contains(new LaneMessage.AskCertificates(AUCTION, List.of(new LaneMessage.Height(own, 1))));
+    void itAsksAFewPeersForTheCertificateAndNobodySendsOneUnasked() {
+        bench.submit(bid(1));
+        bench.run(200);
+        LaneId own = bench.ownBatches().getFirst().id().lane();
+        assertThat(bench.host.take(LaneMessage.AskCertificates.class))
+                .contains(new LaneMessage.AskCertificates(AUCTION, List.of(new LaneMessage.Height(own, 1))));
 
-bench.propose(one);
-bench.certify(one, 5);
-bench.hear(2, new LaneMessage.AskVotes(AUCTION, List.of(one.promise())));
-assertThat(bench.host.take(LaneMessage.Certified.class)).isEmpty();
-}
+        bench.propose(one);
+        bench.certify(one, 5);
+        bench.hear(2, new LaneMessage.AskVotes(AUCTION, List.of(one.promise())));
+        assertThat(bench.host.take(LaneMessage.Certified.class)).isEmpty();
+    }
 
-@Test
+    @Test
     void votesAgainForALanesTopBatchWhenItsOwnerAsksAndForNobodyElse() {
         Batch two = after(one, bid(1));
         bench.propose(one, two);

@@ -1,18 +1,18 @@
 package gavel.protocol.lane;
-import gavel.wire.Wire;
-import java.util.function.Predicate;
 
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.quorum.Checks;
 import gavel.protocol.quorum.Voice;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -71,21 +71,21 @@ public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<Ce
     }
 
     public boolean verify(Cluster cluster, Digest auction, int shard) {
-return verify(cluster, auction, shard, _ -> false);
-}
+        return verify(cluster, auction, shard, _ -> false);
+    }
 
-/** The same, without checking again the signatures of the lists that are {@code alreadyVerified}. */
-public boolean verify(Cluster cluster, Digest auction, int shard, Predicate<Votes> alreadyVerified) {
+    /** The same, without checking again the signatures of the lists that are {@code alreadyVerified}. */
+    public boolean verify(Cluster cluster, Digest auction, int shard, Predicate<Votes> alreadyVerified) {
         for (Quorum quorum : quorums) {
             List<Votes> voters = voters(quorum);
-byte[] batch = Wire.encode(quorum.batch());
+            byte[] batch = Wire.encode(quorum.batch());
             if (!Voice.isQuorum(cluster, voters)
                     || !voters.stream().allMatch(voter -> voter.batches().has(batch))) {
                 return false;
             }
         }
         List<Votes> unverified = votes.stream().filter(alreadyVerified.negate()).toList();
-return allPass(cluster, unverified, VOTES_AT_ONCE, (list, checks) -> list.check(auction, shard, checks))
+        return allPass(cluster, unverified, VOTES_AT_ONCE, (list, checks) -> list.check(auction, shard, checks))
                 && allPass(
                         cluster,
                         v1,

@@ -1,12 +1,11 @@
 package gavel.rehearsal.cluster;
-import gavel.core.message.LaneMessage;
-import java.time.Duration;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
-import gavel.core.host.Threshold;
+import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.rehearsal.lies.ForwardingHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -22,8 +21,6 @@ final class HandicappedHost extends ForwardingHost {
         this.tickDelay = tickDelay;
     }
 
-    
-
     @Override
     public long wallNs() {
         return host.wallNs() + handicap.get().skewMs() * 1_000_000;
@@ -31,11 +28,15 @@ final class HandicappedHost extends ForwardingHost {
 
     @Override
     public void send(List<Peer> to, Message message) {
-Duration delay = message instanceof LaneMessage.Tick ? tickDelay.at(host.wallNs()) : Duration.ZERO;
-if (delay.isZero()) { sendNow(to, message); } else { host.after(delay, () -> sendNow(to, message)); }
-}
+        Duration delay = message instanceof LaneMessage.Tick ? tickDelay.at(host.wallNs()) : Duration.ZERO;
+        if (delay.isZero()) {
+            sendNow(to, message);
+        } else {
+            host.after(delay, () -> sendNow(to, message));
+        }
+    }
 
-private void sendNow(List<Peer> to, Message message) {
+    private void sendNow(List<Peer> to, Message message) {
         Set<Integer> cutOff = handicap.get().cutOffFrom();
         host.send(
                 cutOff.isEmpty()

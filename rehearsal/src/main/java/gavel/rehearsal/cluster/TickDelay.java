@@ -23,6 +23,6 @@ record TickDelay(List<Integer> turnsMs) {
     }
 
     Duration at(long wallNs) {
-return Duration.ofMillis(turnsMs.isEmpty() ? 0 : turnsMs.get(Math.floorMod(wallNs / TURN_NS, turnsMs.size())));
+        return Duration.ofMillis(turnsMs.isEmpty() ? 0 : turnsMs.get(Math.floorMod(wallNs / TURN_NS, turnsMs.size())));
     }
 }

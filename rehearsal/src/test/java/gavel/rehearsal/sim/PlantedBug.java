@@ -99,10 +99,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "voter.decideAfterCut()",
                             "(replica.isCut() ? voter.decideAfterCut() : voter.decide(self.host().wallNs()) ? voter.sign() : Voter.Decision.NOTHING)"),
             bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
-                    .in(
-                            "core.lane.VoteCollector",
-                            "for (BatchId batch : batches.ids()) {",
-                            """
+                    .in("core.lane.VoteCollector", "for (BatchId batch : batches.ids()) {", """
                             var rivals = new ArrayList<>(batches.ids());
                             byBatch.keySet().stream()
                                     .filter(it -> batches.ids().stream().anyMatch(id -> id.lane().equals(it.lane()) && id.number() == it.number()))
