@@ -2,13 +2,14 @@
 # Times whole books of megawatt bids, from a running program and from the command line, on four validators on this machine.
 # Arguments: rows in a book (10000), and books from the program (5). Build first, with ./gavel --version.
 set -euo pipefail
+shopt -s inherit_errexit
 rows=${1:-10000}
 books=${2:-5}
 root=$(cd "$(dirname "$0")/.." && pwd)
 installed=${GAVEL_INSTALLED:-$root/target/gavel}
 work=$(mktemp -d)
 cd "$work"
-export GAVEL_CLUSTER=$work/gavel-cluster
+export GAVEL_CLUSTER=$work/gavel-cluster/validator-1/cluster.json GAVEL_EXCHANGE_KEY=$work/gavel-cluster/exchange.key
 gavel() { "$installed/bin/gavel" "$@"; }
 trap 'gavel cluster down >/dev/null; rm -r "$work"' EXIT
 
@@ -21,16 +22,16 @@ trap 'gavel cluster down >/dev/null; rm -r "$work"' EXIT
   done
   printf '%s\n' account,amount {warm,program,command},1000000000 >funds.csv
   gavel exchange credit funds.csv --reference funds
-  printf '%s\n' account,bids "program,$((rows * books + rows))" {warm,command},400000 >allowances.csv
+  printf '%s\n' account,bids "program,$((rows * (books + 2)))" {warm,command},400000 >allowances.csv
   gavel exchange allow allowances.csv
   printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
   gavel exchange list lots.csv --name day --close +1h --collateral limit
-} >setup.log 2>&1 || { cat setup.log; exit 1; }
+} >&2
 
 from_program() {
   "$JAVA_HOME/bin/java" "@$installed/libexec/common.options" --add-modules=jdk.incubator.vector ${PROGRAM_OPTS:-} \
     "-Djava.library.path=$installed/native:$installed/native/META-INF/native" -cp "$installed/lib/*" \
-    "$root/benchmarks/BookSpeed.java" gavel-cluster/validator-1/cluster.json "$1" day "$2" "$3" | xargs
+    "$root/benchmarks/BookSpeed.java" "$GAVEL_CLUSTER" "$1" day "$2" "$3" | xargs
 }
 
 from_command_line() {

@@ -62,13 +62,18 @@ class MegawattBidsTest {
                 .contains("--allow deposit");
         assertThat(gives(2, "bid place hour 5 --quantity 0 --deposit 500").err())
                 .contains("1 to 1000000 whole MW");
+        assertThat(gives(2, "bid set " + venue.file("lot,amount,quantity,minutes\nhour,5,1,15"))
+                        .err())
+                .contains("minutes");
         assertThat(gives(0, "bid list").out()).contains("0 bids");
     }
 
     @Test
     void aCurveIsCarriedOverAndAnotherQuantityIsAnotherBid() {
         list("deposit");
-        gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base");
+        assertThat(gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base --json")
+                        .out())
+                .contains("\"line\": \"1\"");
         assertThat(gives(0, "bid send " + venue.file("lot,amount,quantity,deposit\nhour,5,20,500"))
                         .err())
                 .contains("other steps, such as 10 MW at 5.00");
@@ -108,6 +113,16 @@ class MegawattBidsTest {
         assertThat(venue.charged("desk")).hasToString("2596.50");
         useBareKey();
         assertThat(gives(0, "bid list --csv").out()).contains("30.00,70,70,", "20.00,50,30,");
+    }
+
+    @Test
+    void aRepricedBookKeepsItsReferencesLinesAndItsTableCanBeSetAgain() {
+        list("limit");
+        gives(0, "bid set " + venue.file("lot,amount,quantity,reference\nhour,5,1,a\nhour,6,1,b"));
+        String table = gives(0, "bid set --csv " + venue.file("lot,amount,quantity,reference\nhour,7,1,b\nhour,8,1,a"))
+                .out();
+        assertThat(table).containsPattern("(?m),b,.*,2$");
+        assertThat(gives(0, "bid set " + venue.file(table)).out()).contains("2 unchanged");
     }
 
     private void list(String collateral) {

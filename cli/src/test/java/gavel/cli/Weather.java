@@ -51,6 +51,8 @@ final class Weather implements SocketWatcher {
         OUTAGE,
         /** They refuse entries as too late, as a shard does that has its cut while another shard holds up the close. */
         TOO_LATE,
+        /** They refuse entries as cut off by a cancellation. */
+        CUT_OFF,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
         /** They answer everything, and say that they hear no quorum. */
@@ -93,8 +95,8 @@ final class Weather implements SocketWatcher {
         } else if (entries.matches()) {
             beforeEntries.run();
             hasEntry = true;
-            if (faults.contains(Fault.TOO_LATE)) {
-                refuse(Reason.CLOSED, request);
+            if (faults.contains(Fault.TOO_LATE) || faults.contains(Fault.CUT_OFF)) {
+                refuse(faults.contains(Fault.CUT_OFF) ? Reason.CANCELLED : Reason.CLOSED, request);
                 return false;
             }
             if (holdsEntries()) {

@@ -1,7 +1,7 @@
 package gavel.client;
 
 /** A question that the cluster did not answer as asked. */
-public final class ClusterException extends RuntimeException {
+public class ClusterException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final boolean refusal;

@@ -20,6 +20,7 @@ final class Extras {
     private static final String CURRENCY = "currency";
     private static final Set<String> HARMLESS =
             Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
+    private static final Set<String> DELIVERY = Set.of("border", "eic", "delivery_start", "minutes");
     private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
 
     /** What a title may say unmarked: what the file is, for which day, and that it is in euros. No number may scale those. */
@@ -40,7 +41,7 @@ final class Extras {
 
     static void checkColumns(Header header, Sheet.Layout<?> layout) {
         List<String> unknown = IntStream.range(0, header.headings().size())
-                .filter(i -> !isAllowed(header.headings().get(i), layout))
+                .filter(i -> !isAllowed(header.headings().get(i), layout) || claimsADelivery(header, i, layout))
                 .mapToObj(i -> header.line().cell(i).text())
                 .toList();
         if (!unknown.isEmpty()) {
@@ -103,5 +104,12 @@ final class Extras {
                 || HARMLESS.contains(heading)
                 || layout.columns().contains(heading)
                 || layout.passed().contains(heading);
+    }
+
+    /** A list of bids, known by its stamps, only repeats what its lots deliver. In a trader's own file that could contradict them. */
+    private static boolean claimsADelivery(Header header, int column, Sheet.Layout<?> layout) {
+        return DELIVERY.contains(header.headings().get(column))
+                && layout.passed().contains("stamp")
+                && !header.headings().contains("stamp");
     }
 }

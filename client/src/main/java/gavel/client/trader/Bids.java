@@ -58,7 +58,7 @@ public final class Bids {
     }
 
     /**
-     * Makes the account's bids equal to the book, all or nothing. It also throws ClusterException if the book could not be
+     * Makes the account's bids equal to the book, all or nothing. It also throws {@link BookNotSet} if the book could not be
      * committed. The bids are then as they were, and nothing sends it later.
      */
     public Outcome set(List<Wish> book, Consent consent, Progress progress) {

@@ -102,8 +102,15 @@ final class Booking {
                 lot,
                 left,
                 taken,
-                top -> List.of(top.amount, top.mark),
+                top -> List.of(top.amount, mark(top)),
                 wish -> List.of(Optional.of(wish.ask()), planner.mark(lot, wish.reference())));
+        // A change that names the reference may have to go without a read, to the line that its folder last saw.
+        keepLines(
+                lot,
+                left,
+                taken,
+                top -> Optional.of(mark(top)).filter(mark -> mark != Entries.NO_MARK),
+                wish -> Optional.of(planner.mark(lot, wish.reference())));
         keepLines(lot, left, taken, top -> top.amount, wish -> Optional.of(wish.ask()));
         long number = 1;
         for (int row : left) {
@@ -175,5 +182,12 @@ final class Booking {
     private void stage(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {
         revision = line.highest().map(word -> Planner.above(word, revision)).orElse(revision);
         members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin));
+    }
+
+    /** A bid that was carried over has an earlier listing's mark. */
+    private long mark(Word bid) {
+        return view.listings().size() == 1 || view.reference(bid).isEmpty()
+                ? bid.mark
+                : planner.mark(bid.id.lot(), view.reference(bid));
     }
 }

@@ -47,26 +47,32 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
             throw notSet(lacking);
         }
         Fate fate = auction.sender.sendOnce(commit, Progress.NONE, patience).getFirst();
-        if (fate instanceof Fate.Refused) {
+        Digest slot = commit.slot(auction.id, auction.trader.shard, 0);
+        if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
+            learn(commit, new Fact.Receipts(receipt.next(), List.of(new Fact.Leaf(slot, receipt.path()))));
+        } else if (fate instanceof Fate.Refused(Reason reason) && reason != Reason.CANCELLED) {
+            // A commit that a cancellation cut off may be on validators' disks, and its book then waits for the next
+            // listing.
+            learn(commit, new Fact.TurnedAway(slot, reason));
             throw notSet(List.of(fate));
-        } else if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
-            Fact.Leaf leaf = new Fact.Leaf(commit.slot(auction.id, auction.trader.shard, 0), receipt.path());
-            var _ = auction.trader.stores.look(() -> {
-                auction.store.learn(new Fact.Found(commit, "", Optional.empty(), false));
-                auction.store.learn(new Fact.Receipts(receipt.next(), List.of(leaf)));
-                return leaf;
-            });
         }
+    }
+
+    private void learn(Entries commit, Fact answer) {
+        OwnAuction auction = stored.auction();
+        var _ = auction.trader.stores.look(() -> {
+            auction.store.learn(new Fact.Found(commit, "", Optional.empty(), false));
+            auction.store.learn(answer);
+            return answer;
+        });
     }
 
     private ClusterException notSet(List<Fate> lacking) {
         var _ = stored.auction().trader.stores.flush();
         Optional<Reason> reason =
                 lacking.stream().flatMap(fate -> fate.against().stream()).max(Comparator.comparing(Reason::isFinal));
-        return new ClusterException(
+        return new BookNotSet(
                 reason.filter(Reason::isFinal).isPresent(),
-                "the book was not set, and the bids are as they were: "
-                        + reason.map(Reason::explanation)
-                                .orElse(lacking.size() + " of its entries got no receipt in time"));
+                reason.map(Reason::explanation).orElse(lacking.size() + " of its entries got no receipt in time"));
     }
 }

@@ -228,13 +228,15 @@ final class Placing {
         }
 
         private void placeFresh(List<Integer> rows) {
-            // Every step of a curve is a further bid.
+            // A step of a curve joins the others unasked. The first still takes line 1, where a withdrawal finds it
+            // unseen.
             boolean curve = planner.setting.terms().delivery(lot).isPresent();
-            boolean further = curve || planner.consent.kinds().contains(Slip.Kind.FURTHER);
+            boolean further = planner.consent.kinds().contains(Slip.Kind.FURTHER);
             // A bid on line 1 that only waits gives way to a new one.
             LineView first = line(Line.FIRST);
             boolean firstIsFree = !taken.contains(Line.FIRST)
-                    && (!first.isWanted() || (!further && first.possibleBid().isEmpty()));
+                    && (!first.isWanted()
+                            || (!further && !curve && first.possibleBid().isEmpty()));
             List<LineView> others = view.on(lot).stream()
                     .filter(line -> !taken.contains(line.id().line()) && !(firstIsFree && line.equals(first)))
                     .toList();
@@ -242,7 +244,7 @@ final class Placing {
             others.stream()
                     .filter(line -> !line.isWanted() && line.possibleBid().isPresent())
                     .forEach(line -> carrying.finish(line, line.top().orElseThrow()));
-            if (!further) {
+            if (!further && !curve) {
                 planner.watch(lot);
             }
             int lowest = Collections.min(

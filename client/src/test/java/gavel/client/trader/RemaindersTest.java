@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -49,6 +50,17 @@ class RemaindersTest {
         other.send(place("north", 190), Slip.Kind.FURTHER);
         other.send(withdraw("north"));
         main.send(Way.NEVER_READ, place("north", 190));
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an entry can withdraw only a line that its sender knows of",
+            withExceptions = AssertionError.class)
+    void aBookStopsAnEarlierBidThatNoReadShows() {
+        other.send(Way.HELD, place("north", 190));
+        main.send(new Request.Book(List.of()));
+        auction.arrive();
         assertThat(auction.standing()).isEmpty();
     }
 }
