@@ -33,13 +33,14 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Faults between a test's traders and its validators, and the validators' clocks. None makes a test wait. */
 final class Weather implements SocketWatcher {
     enum Fault {
         /** Entries stay on their way until the test delivers them. The sender gives up at once, as it would in the end. */
         HELD,
-        /** The first request of entries, which has a small book's members, is spared the other faults. They meet its commit. */
+        /** A book's members are spared the other faults, which meet its commit. */
         COMMIT,
         /** Validators neither list the account's entries nor tell the time. */
         UNREAD,
@@ -77,6 +78,7 @@ final class Weather implements SocketWatcher {
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
     private volatile boolean hasEntry;
+    private volatile Thread trader = Thread.currentThread();
     private volatile Duration ahead = Duration.ZERO;
     private Optional<Consumer<List<Held>>> holder = Optional.empty();
 
@@ -90,9 +92,7 @@ final class Weather implements SocketWatcher {
     boolean lets(int validator, Incoming request) {
         String address = request.address();
         Matcher entries = ENTRIES.matcher(address);
-        if (entries.matches() && faults.contains(Fault.COMMIT) && !hasEntry) {
-            hasEntry = true;
-        } else if (entries.matches()) {
+        if (entries.matches() && (!faults.contains(Fault.COMMIT) || isCommitting())) {
             beforeEntries.run();
             hasEntry = true;
             if (faults.contains(Fault.TOO_LATE) || faults.contains(Fault.CUT_OFF)) {
@@ -180,6 +180,7 @@ final class Weather implements SocketWatcher {
     /** @param held takes the entries that are held, on another thread */
     <T> T with(Set<Fault> wanted, Consumer<List<Held>> held, Supplier<T> work) {
         Thread sender = Thread.currentThread();
+        trader = sender;
         setHolder(Optional.of(held.andThen(_ -> sender.interrupt())));
         hasEntry = false;
         faults = wanted;
@@ -193,6 +194,12 @@ final class Weather implements SocketWatcher {
             connections.clear();
             faults = Set.of();
         }
+    }
+
+    /** A body can be read only once, and a member's must reach the validator. So this looks at what the trader is waiting for. */
+    private boolean isCommitting() {
+        return Stream.of(trader.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("sendCommit"));
     }
 
     private boolean holdsEntries() {

@@ -20,7 +20,10 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
     Outcome deliver() {
         OwnAuction auction = stored.auction();
         Optional<Entries> commit = stored.commit();
-        commit.ifPresent(this::send);
+        if (commit.isPresent()) {
+            sendMembers();
+            sendCommit(commit.get());
+        }
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
         Survey.Reading reading = Survey.await(auction.survey.start(), patience);
         List<String> unwritten = auction.trader.stores.flush();
@@ -38,7 +41,7 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         });
     }
 
-    private void send(Entries commit) {
+    private void sendMembers() {
         OwnAuction auction = stored.auction();
         List<Fate> lacking = auction.sender.sendOnce(Word.bytes(stored.sealed()), progress, patience).stream()
                 .filter(fate -> !(fate instanceof Fate.Acknowledged))
@@ -46,6 +49,10 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         if (!lacking.isEmpty()) {
             throw notSet(lacking);
         }
+    }
+
+    private void sendCommit(Entries commit) {
+        OwnAuction auction = stored.auction();
         Fate fate = auction.sender.sendOnce(commit, Progress.NONE, patience).getFirst();
         Digest slot = commit.slot(auction.id, auction.trader.shard, 0);
         if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
