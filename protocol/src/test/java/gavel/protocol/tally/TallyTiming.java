@@ -1,6 +1,8 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.Listing;
+import gavel.protocol.bid.Commit;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.market.Collateral;
@@ -11,11 +13,15 @@ import gavel.protocol.tally.MadeUpDay.Entry;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -38,6 +44,9 @@ public final class TallyTiming {
     private static final int BATCHES_PER_JOB = 200;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    /** What turns each slot's made-up entry into a member or a commit. */
+    private static final Map<Digest, Consumer<ByteBuffer>> SET_FIELDS = new HashMap<>();
+
     private enum Shape {
         /** Every entry starts a line. */
         FIRST_BIDS,
@@ -49,6 +58,8 @@ public final class TallyTiming {
         MEGAWATTS,
         /** The same under a credit limit, which half of the accounts pass. */
         CREDIT_LIMIT,
+        /** Ten desks that send books of 10,000 as sets, again and again. The close leaves each one's last uncommitted. */
+        BOOKS,
         /** What liars could file: one line, in no order. */
         ONE_LINE
     }
@@ -70,11 +81,19 @@ public final class TallyTiming {
                         .toList(),
                 LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray(),
                 MadeUpDay.Release.CURRENT);
-        List<Entry> entries = entries(shape, random);
+        List<Entry> entries = shape == Shape.BOOKS ? books(random) : entries(shape, random);
         if (divisible) {
             entries.forEach(entry -> day.megawatts.put(entry.slot(), 1 + random.nextInt(4)));
         }
         MadeUpDay.Shard cut = day.cut(0, entries, 21, 18, random, _ -> {});
+        for (CheckedBatch checked : cut.batches()) {
+            for (int at = 0; at < checked.batch().header().count(); at++) {
+                SET_FIELDS
+                        .getOrDefault(checked.slot(at), _ -> {})
+                        .accept(ByteBuffer.wrap(checked.batch().entries().bytes())
+                                .slice(at * Entries.SIZE, Entries.SIZE));
+            }
+        }
         // Each lane runs behind by a time of its own, of up to a few jobs.
         List<List<CheckedBatch>> arriving = cut.batches().stream()
                 .sorted(Comparator.comparingLong(checked -> checked.batch().stampNs()
@@ -132,6 +151,39 @@ public final class TallyTiming {
             } else {
                 Entry earlier = entries.get(random.nextInt(entries.size()));
                 entries.add(bid(earlier.account(), earlier.lot(), earlier.replaces(), revision, random));
+            }
+        }
+        return entries;
+    }
+
+    private static List<Entry> books(RandomGenerator random) {
+        int desks = 10;
+        int rows = 10_000;
+        List<Entry> entries = new ArrayList<>();
+        for (int book = 0; book < BIDS / rows; book++) {
+            List<Digest> slots = new ArrayList<>();
+            for (int row = 0; row < rows; row++) {
+                int index = row;
+                entries.add(bid(
+                        book % desks,
+                        row % LOTS,
+                        Optional.of(new Digest(0, 1 + row, 0, 0)),
+                        Revision.LEAST + book,
+                        random));
+                slots.add(entries.getLast().slot());
+                SET_FIELDS.put(
+                        slots.getLast(),
+                        bytes -> bytes.putLong(Entries.TAG_AT, 1).putInt(Entries.INDEX_AT, index));
+            }
+            if (book < BIDS / rows - desks) {
+                entries.add(bid(book % desks, 0, Optional.of(Commit.of(slots).slots()), Revision.LEAST + book, random));
+                SET_FIELDS.put(
+                        entries.getLast().slot(),
+                        bytes -> bytes.put(Entries.KIND_AT, (byte) 3)
+                                .putLong(Entries.TAG_AT, 1)
+                                .putInt(Entries.INDEX_AT, rows)
+                                .putLong(Entries.DEPOSIT_AT, 0)
+                                .put(Entries.LINE_AT, Commit.of(slots).slots().bytes()));
             }
         }
         return entries;

@@ -410,12 +410,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
                     .in("protocol.tally.Credit", "limitCents.isEmpty()", "key >= 0"),
-            bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 2)
+            bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 26)
                     .on("megawatts")
                     .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
             bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 29)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
-            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 4)
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 7)
                     .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
             bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 3)
                     .on("liars \\{")
@@ -428,7 +428,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 3)
                     .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
             bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 4)
-                    .in("protocol.tally.Standing", "return switch (this)", "return this == SUSPENDED || switch (this)"),
+                    .in("protocol.tally.Standing", "return switch (this)", "return this == SUSPENDED || switch (this)")
+.in("protocol.ledger.Bidders", "status(key) != KeyStatus.ADMITTED", "status(key) == KeyStatus.REVOKED"),
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 4)
                     .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
             bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
