@@ -48,6 +48,20 @@ not give it costs up to a second at each crossing.
 
 **The real day again,** on four validators in two shards (`PublishedDayTest`): all 24 prices and 1,921 awards are as published, and the audit passes.
 
+**Processor time.** The passes and the filling take 1.8 to 2.4 s of one thread for 6 million bids, or 0.6 s on four cores. The credit limit takes 7.4 to 8.5 s, which is most of the 3 s for
+results even on four. It follows each key's slots through memory, and the rule itself is under half of that. Two attempts did not help:
+
+| attempt | s for 6 million |
+| --- | --- |
+| first version, which ranked all the bids of an account that is over its limit | 5.9 to 6.3 |
+| ranking only those at the amount where the funds run out (kept). The register had become a quarter wider meanwhile, so the gain, if any, is unmeasured | 7.4 to 8.5 |
+| eight scans in the order of memory, each gathering an eighth of the accounts | 80 to 106. I had guessed 3, and did not find the cause |
+
+## In the rehearsal
+
+A slice of the checker has some accounts and no whole lot, so it cannot clear one. It checks its bids against the published price instead, and leaves ten numbers for each lot. Their sums
+allow one price and one set of awards, which `LotSumsTest` shows by trying all of them. Sending each slice's curve would have made the findings grow with the bids.
+
 ## Sets in the tally
 
 A member goes on its line when it is filed, and the close takes the incomplete ones off. Adding members only once their set is complete, as first planned, does not work: a later batch can bring

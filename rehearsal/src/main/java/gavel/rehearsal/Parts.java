@@ -27,6 +27,7 @@ import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.Usage;
 import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Fault;
+import gavel.rehearsal.workload.LotRow;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -299,9 +300,8 @@ public final class Parts implements AutoCloseable {
         return new Listing(
                 AUCTION,
                 closeNs,
-                plan.workload().lots().stream()
-                        .map(lot -> Listing.Lot.named(lot.name()))
-                        .toList());
+                plan.workload().day().market(),
+                plan.workload().lots().stream().map(LotRow::listed).toList());
     }
 
     /** The close is part of the auction id, which every bid is sealed under, so sealing cannot start before the listing. */

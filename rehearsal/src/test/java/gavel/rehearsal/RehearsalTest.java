@@ -7,6 +7,7 @@ import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.cluster.Room;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.workload.AccountRow;
+import gavel.rehearsal.workload.MarketDays;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
@@ -36,6 +37,17 @@ class RehearsalTest {
                 .withMessageContaining(cause);
         assertThat(dir.resolve("record")).doesNotExist();
         assertThat(dir.resolve("scratch")).isEmptyDirectory();
+    }
+
+    @Test
+    void aDayOfBooksKeepsEveryPromise() throws Exception {
+        MarketDays.ofBooks(StandardDay.make(new Recipe(0.002, 1, 6_000, true, 0, 0, 10, 0), 4, 3, Scenario.CALM), 100)
+                .write(dir.resolve("day"));
+
+        Verdict verdict = rehearse(false, Room.here());
+
+        assertThat(verdict.breaches().examples()).isEmpty();
+        assertThat(verdict.counts()).containsKeys("won", "lost", "withdrawn");
     }
 
     @Test

@@ -5,6 +5,7 @@ import gavel.cli.Exit;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.workload.AccountRow;
+import gavel.rehearsal.workload.MarketDays;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
@@ -117,6 +118,16 @@ public final class WorkloadCommand extends Action {
             description = "Leave bids.csv out. The rehearsal then makes the bids from the seed.")
     private boolean recipeOnly;
 
+    @Option(names = "--megawatts", description = "Sell each lot by the megawatt, for a quarter of an hour.")
+    private boolean megawatts;
+
+    @Option(
+            names = "--books",
+            paramLabel = "ROWS",
+            description =
+                    "The same, with desks that send all bids as whole books of so many rows, under a credit limit.")
+    private @Nullable Integer bookRows;
+
     @Override
     protected Exit run() throws IOException {
         Recipe recipe = new Recipe(
@@ -128,7 +139,7 @@ public final class WorkloadCommand extends Action {
                 flood,
                 amendPercent,
                 unopenablePercent);
-        Workload day = StandardDay.make(recipe, size.validators, size.threshold(), scenario)
+        Workload day = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario))
                 .withReads(programPercent, commandPercent, seed)
                 .plusAccounts(greedy, greedyAccount());
         Workload workload =
@@ -143,12 +154,22 @@ public final class WorkloadCommand extends Action {
                 out -> out.printf(
                         "Wrote %s: %,d bids from %,d accounts on %,d lots, %d faults, seed %d.%n",
                         dir,
-                        recipe.bids(),
+                        bookRows == null ? recipe.bids() : workload.check(),
                         workload.accounts().size(),
                         workload.lots().size(),
                         workload.faults().size(),
                         seed));
         return Exit.OK;
+    }
+
+    private Workload market(Workload whole) {
+        if (bookRows == null && !megawatts) {
+            return whole;
+        }
+        if (recipeOnly) {
+            throw new IllegalArgumentException("a day of megawatts has no recipe, so leave --recipe-only out");
+        }
+        return bookRows == null ? MarketDays.ofSingleBids(whole) : MarketDays.ofBooks(whole, bookRows);
     }
 
     private AccountRow greedyAccount() {

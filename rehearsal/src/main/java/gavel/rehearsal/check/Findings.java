@@ -20,6 +20,7 @@ public record Findings(
         boolean opened,
         int soldLots,
         List<Contender> contenders,
+        List<LotSums> divisibleLots,
         List<Served> served,
         Map<String, Long> counts,
         Waits waits,

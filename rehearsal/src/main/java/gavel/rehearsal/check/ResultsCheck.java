@@ -1,6 +1,7 @@
 package gavel.rehearsal.check;
 
 import gavel.rehearsal.record.ResultRow;
+import gavel.rehearsal.record.ResultRow.Megawatts;
 import gavel.rehearsal.record.ResultRow.Outcome;
 import gavel.rehearsal.record.ResultRow.Sale;
 import gavel.rehearsal.workload.LotRow;
@@ -17,6 +18,7 @@ final class ResultsCheck {
     private static final Domain DIGEST = new Domain("rehearsal results");
 
     private final Map<String, Optional<Sale>> sales = new TreeMap<>();
+    private final Map<String, Optional<Megawatts>> megawatts = new TreeMap<>();
     private final List<Findings.Served> served = new ArrayList<>();
 
     ResultsCheck(List<LotRow> lots, List<ResultRow> results, Breaches breaches) {
@@ -39,7 +41,11 @@ final class ResultsCheck {
                     }
                     for (ResultRow row : opened) {
                         Optional<Sale> sale = Optional.ofNullable(row.sale());
-                        if (!sales.computeIfAbsent(row.lot(), _ -> sale).equals(sale)) {
+                        Optional<Megawatts> totals = Optional.ofNullable(row.megawatts());
+                        if (!sales.computeIfAbsent(row.lot(), _ -> sale).equals(sale)
+                                || !megawatts
+                                        .computeIfAbsent(row.lot(), _ -> totals)
+                                        .equals(totals)) {
                             breaches.add(
                                     Promise.WINNER, "lot " + row.lot(), "has another result at validator", validator);
                         }
@@ -61,6 +67,10 @@ final class ResultsCheck {
         return sales.getOrDefault(lot, Optional.empty());
     }
 
+    Megawatts megawatts(String lot) {
+        return megawatts.getOrDefault(lot, Optional.empty()).orElse(new Megawatts(0, 0, 0));
+    }
+
     int soldLots() {
         return (int) sales.values().stream().filter(Optional::isPresent).count();
     }
@@ -70,6 +80,6 @@ final class ResultsCheck {
     }
 
     String digest() {
-        return DIGEST.hash(sales.toString()).toString();
+        return DIGEST.hash(sales.toString(), megawatts.toString()).toString();
     }
 }

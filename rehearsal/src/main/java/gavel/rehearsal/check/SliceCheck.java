@@ -35,6 +35,8 @@ public final class SliceCheck {
     private final Breaches breaches = Breaches.none();
     private final ResultsCheck results;
     private final Map<String, Contender> contenders = new TreeMap<>();
+    private final MegawattsCheck megawatts;
+    private final Map<BidRow.SetId, Long> setSizes;
     private final long[] charges;
 
     private SliceCheck(Slice slice, DayRecord record, Timeline timeline, long clockSlackMs) {
@@ -43,6 +45,10 @@ public final class SliceCheck {
         this.timeline = timeline;
         clockErrorUs = (clockSlackMs + timeline.clockErrorMs()) * 1000;
         results = new ResultsCheck(slice.workload().lots(), record.results(), breaches);
+        megawatts = new MegawattsCheck(slice, results);
+        setSizes = slice.bids().stream()
+                .filter(BidRow::inSet)
+                .collect(Collectors.groupingBy(BidRow::setId, Collectors.counting()));
         charges = new long[slice.workload().accounts().size()];
     }
 
@@ -68,6 +74,7 @@ public final class SliceCheck {
                     .collect(Collectors.groupingBy(traced -> traced.bid().account()))
                     .values()
                     .forEach(this::checkStatuses);
+            megawatts.charge(charges);
             checkBalances();
             PassedOver.check(slice, record.history(), revealed, timeline, breaches);
             waits = Waits.of(
@@ -94,6 +101,7 @@ public final class SliceCheck {
                 results.opened(),
                 results.soldLots(),
                 List.copyOf(contenders.values()),
+                megawatts.sums(),
                 results.served(),
                 counts,
                 waits,
@@ -166,16 +174,21 @@ public final class SliceCheck {
         RevealedRow revealed = traced.revealed();
         boolean mustOpen = Set.of(Status.WON, Status.LOST, Status.OVER_DEPOSIT).contains(revealed.status());
         // A copy must never open: it would give away the amount of the bid that it was taken from.
-        boolean mayOpen = !bid.withdraws() && bid.flaw() != Flaw.COPIED && bid.flaw() != Flaw.UNOPENABLE;
-        boolean amountRight =
-                revealed.amount() == RevealedRow.UNOPENED ? !mustOpen : mayOpen && revealed.amount() == bid.amount();
+        boolean incomplete = revealed.status() == Status.INCOMPLETE;
+        boolean mayOpen = !incomplete && !bid.withdraws() && bid.flaw() != Flaw.COPIED && bid.flaw() != Flaw.UNOPENABLE;
+        boolean amountRight = revealed.amount() == RevealedRow.UNOPENED
+                ? !mustOpen
+                : mayOpen && revealed.amount() == bid.amount() && revealed.quantity() == bid.quantity();
         if (!amountRight
                 || !revealed.lot().equals(slice.lot(bid).name())
                 || !revealed.account().equals(slice.account(bid).name())
                 || revealed.deposit() != bid.deposit()) {
             breaches.add(Promise.SAVED, traced, "is not revealed as it was sent:", revealed);
         }
-        if (history.answer() == Answer.REFUSED && bid.flaw() != Flaw.BAD_SIGNATURE && bid.flaw() != Flaw.COPIED) {
+        if (history.answer() == Answer.REFUSED
+                && !incomplete
+                && bid.flaw() != Flaw.BAD_SIGNATURE
+                && bid.flaw() != Flaw.COPIED) {
             breaches.add(Promise.REFUSED, traced, "was refused (" + history.reason() + ") and is revealed");
         }
         if (!history.acknowledged() || revealed.stampUs() != history.stampUs()) {
@@ -216,10 +229,20 @@ public final class SliceCheck {
 
     private void checkStatuses(List<Traced> ofOneAccount) {
         AccountRow account = slice.account(ofOneAccount.getFirst().bid());
-        AccountModel model = new AccountModel(account.funds(), ofOneAccount);
+        AccountModel model = new AccountModel(slice, setSizes, account.funds(), ofOneAccount);
         for (Traced traced : ofOneAccount) {
             Status expected = model.status(traced.bid());
-            if (expected == Status.LOST && compete(traced, model.tieOrder(traced.bid()))) {
+            if (slice.lot(traced.bid()).isDivisible()) {
+                int filled = expected == Status.LOST ? megawatts.enter(traced, model.tieOrder(traced.bid())) : 0;
+                expected = filled > 0 ? Status.WON : expected;
+                if (traced.revealed().filled() != filled) {
+                    breaches.add(
+                            Promise.WINNER,
+                            traced,
+                            "has won the wrong MW:",
+                            traced.revealed().filled() + " in place of " + filled);
+                }
+            } else if (expected == Status.LOST && compete(traced, model.tieOrder(traced.bid()))) {
                 expected = Status.WON;
                 charges[traced.bid().account()] += traced.bid().amount();
             }

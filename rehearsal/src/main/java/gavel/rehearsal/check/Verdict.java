@@ -124,6 +124,10 @@ public record Verdict(
         if (slices.stream().map(Findings::resultsDigest).distinct().count() > 1) {
             breaches.add(Promise.WINNER, "the load hosts", "did not all see the same results");
         }
+        Map<String, LotSums> divisible = new TreeMap<>();
+        slices.forEach(slice -> slice.divisibleLots()
+                .forEach(sums -> divisible.merge(sums.terms().lot(), sums, LotSums::plus)));
+        divisible.values().forEach(sums -> sums.check(breaches));
         Map<String, Contender> best = new TreeMap<>();
         slices.forEach(slice -> slice.contenders().forEach(bid -> best.merge(bid.lot(), bid, Contender::better)));
         best.values().stream()

@@ -5,8 +5,10 @@ import gavel.rehearsal.workload.BidRow;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,10 @@ public record Waits(
     static Waits of(Slice slice, List<HistoryRow> history, boolean calm) {
         String noisy = slice.workload().day().noisyAccount();
         BitSet overdrawn = slice.overdrawn();
+        Set<BidRow.SetId> forged = slice.bids().stream()
+                .filter(bid -> bid.inSet() && !bid.ordinary())
+                .map(BidRow::setId)
+                .collect(Collectors.toSet());
         Map<Integer, Histogram> bySecond = new TreeMap<>();
         Map<Integer, Histogram> othersBySecond = new TreeMap<>();
         Map<Integer, Moment> lastMoments = new TreeMap<>();
@@ -72,7 +78,7 @@ public record Waits(
             BidRow bid = slice.bids().get(i);
             HistoryRow row = history.get(i);
             lateness.recordValue(Math.max(0, row.sentUs() - bid.atUs()));
-            if (!bid.ordinary() || overdrawn.get(bid.account()) || bid.atMs() >= 0) {
+            if (!bid.ordinary() || forged.contains(bid.setId()) || overdrawn.get(bid.account()) || bid.atMs() >= 0) {
                 continue;
             }
             if (bid.atMs() >= -LAST_MOMENTS_MS) {
@@ -88,7 +94,7 @@ public record Waits(
             } else if (bid.atMs() <= -NEAR_MARGIN_MS) {
                 nearMissed++;
             }
-            if (bid.atMs() > -(calm ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
+            if (bid.atMs() > -(calm && !bid.inSet() ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
                 continue;
             }
             timely++;

@@ -8,6 +8,9 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.RevealedRow.Megawatts;
+import gavel.protocol.tally.Status;
 import gavel.rehearsal.check.Slice;
 import gavel.rehearsal.files.Words;
 import gavel.rehearsal.record.BalanceRow;
@@ -96,6 +99,10 @@ final class Aftermath {
     /** The rows of this slice's shards, but for those of other slices' accounts. */
     List<RevealedRow> revealed(CertifiedResult result) {
         List<RevealedRow> rows = Collections.synchronizedList(new ArrayList<>());
+        Set<String> divisible = result.result().lots().stream()
+                .filter(lot -> lot.cleared().isPresent())
+                .map(LotResult::lot)
+                .collect(Collectors.toSet());
         for (int shard : shards) {
             CompletableFuture<Void> all = reader.rows(
                     result,
@@ -110,7 +117,11 @@ final class Aftermath {
                                     row.deposit().cents(),
                                     clock.stampUs(row.rank().stampNs()),
                                     row.rank().toString(),
-                                    RevealedRow.Status.valueOf(row.status().name())))));
+                                    RevealedRow.Status.valueOf(row.status().name()),
+                                    row.megawatts().map(Megawatts::quantity).orElse(0),
+                                    row.megawatts()
+                                            .map(Megawatts::filled)
+                                            .orElse(divisible.contains(row.lot()) ? 0 : RevealedRow.WHOLE)))));
             read("the revealed set", all.thenApply(_ -> true), READ_WITHIN);
         }
         return List.copyOf(rows);
@@ -137,7 +148,9 @@ final class Aftermath {
     }
 
     private HistoryRow finalAnswer(HistoryRow row, Fate fate) {
-        if (fate.rank().isPresent()) {
+        boolean incomplete =
+                fate instanceof Fate.Revealed revealed && revealed.row().status() == Status.INCOMPLETE;
+        if (fate.rank().isPresent() && !incomplete) {
             Rank rank = fate.rank().get();
             return new HistoryRow(
                     row.row(),

@@ -2,6 +2,7 @@ package gavel.rehearsal.load;
 
 import gavel.client.Bidding;
 import gavel.client.Fate;
+import gavel.client.Futures;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Prepared;
@@ -11,10 +12,14 @@ import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.workload.BidRow;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,6 +55,9 @@ final class Replay {
     private final long[] sentUs;
     private final AtomicReferenceArray<@Nullable Outcome> answered;
     private final CountDownLatch unanswered;
+
+    /** The fates of the rows of each set that is partly sent. */
+    private final Map<BidRow.SetId, List<CompletableFuture<Fate>>> staged = new HashMap<>();
 
     Replay(
             List<BidRow> bids,
@@ -117,15 +125,55 @@ final class Replay {
                 .toList();
         for (int i = from; i < to; i++) {
             int position = i;
-            var _ = fates.get(i - from).thenAccept(fate -> {
-                answered.set(position, Outcome.of(fate, clock.nowUs()));
-                unanswered.countDown();
-            });
+            if (bids.get(i).inSet()) {
+                stage(bidding, bids.get(i).setId(), fates.get(i - from));
+            } else {
+                var _ = fates.get(i - from).thenAccept(fate -> answer(position, Outcome.of(fate, clock.nowUs())));
+            }
             if (bids.get(i).flaw() == BidRow.Flaw.RESEND) {
                 resend(bidding, sealed.entry(i));
             }
         }
         return fates;
+    }
+
+    /** Commits a set once all its rows have receipts. If one gets none, the whole set is refused. */
+    private void stage(Bidding bidding, BidRow.SetId set, CompletableFuture<Fate> fate) {
+        List<CompletableFuture<Fate>> sent = staged.computeIfAbsent(set, _ -> new ArrayList<>());
+        sent.add(fate);
+        if (sent.size() == sealed.members(set).size()) {
+            staged.remove(set);
+            var _ = Futures.all(sent).thenAccept(fates -> {
+                Optional<Fate> failed = fates.stream()
+                        .filter(one -> !(one instanceof Fate.Acknowledged))
+                        .findFirst();
+                if (failed.isPresent()) {
+                    answer(
+                            set,
+                            new Outcome(
+                                    clock.nowUs(), null, failed.get().against().orElse(Reason.CLOSED)));
+                } else {
+                    var _ = bidding.send(sealed.commit(set))
+                            .getFirst()
+                            .thenAccept(commit -> answer(set, Outcome.of(commit, clock.nowUs())));
+                }
+            });
+        }
+    }
+
+    private void answer(BidRow.SetId set, Outcome outcome) {
+        List<Integer> members = sealed.members(set);
+        Rank rank = outcome.rank;
+        for (int index = 0; index < members.size(); index++) {
+            answer(
+                    members.get(index),
+                    new Outcome(outcome.atUs, rank == null ? null : rank.ofMember(index), outcome.refusal));
+        }
+    }
+
+    private void answer(int position, Outcome outcome) {
+        answered.set(position, outcome);
+        unanswered.countDown();
     }
 
     private void resend(Bidding bidding, Entries entry) {

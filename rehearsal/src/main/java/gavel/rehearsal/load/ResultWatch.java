@@ -3,6 +3,7 @@ package gavel.rehearsal.load;
 import gavel.client.Client;
 import gavel.client.Reader;
 import gavel.protocol.Listing;
+import gavel.protocol.Money;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.rehearsal.record.ResultRow;
@@ -63,10 +64,7 @@ final class ResultWatch implements AutoCloseable {
         seen.forEach((validator, future) -> {
             if (future.isDone()) {
                 Seen served = future.join();
-                served.result()
-                        .result()
-                        .lots()
-                        .forEach(lot -> rows.add(ResultRow.opened(validator, lot.lot(), served.atUs(), sale(lot))));
+                served.result().result().lots().forEach(lot -> rows.add(row(validator, lot, served.atUs())));
             } else {
                 Objects.requireNonNull(polls.get(validator)).cancel(false);
                 listing.lots().forEach(lot -> rows.add(ResultRow.sealed(validator, lot.name())));
@@ -99,6 +97,19 @@ final class ResultWatch implements AutoCloseable {
                 .thenApply(_ -> true)
                 .completeOnTimeout(false, untilMs - clock.nowMs(), TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    private static ResultRow row(int validator, LotResult lot, long seenUs) {
+        return lot.cleared()
+                .map(totals -> ResultRow.cleared(
+                        validator,
+                        lot.lot(),
+                        seenUs,
+                        new ResultRow.Megawatts(
+                                totals.askedMw(),
+                                totals.soldMw(),
+                                totals.price().orElse(Money.ZERO).cents())))
+                .orElseGet(() -> ResultRow.opened(validator, lot.lot(), seenUs, sale(lot)));
     }
 
     private static @Nullable Sale sale(LotResult lot) {

@@ -23,9 +23,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A slice's rows as the bytes to send, flaws included. They are sealed in the background on every core, in order. */
@@ -46,6 +48,8 @@ final class SealedRows {
     private final Digest[] slots;
     private final List<CompletableFuture<Void>> runs = new ArrayList<>();
     private final Revision[] revisions;
+    private final Map<BidRow.SetId, List<Integer>> sets;
+    private final Map<BidRow.SetId, Entries> commits = new ConcurrentHashMap<>();
 
     /** {@code sources} has, for each copied row, the row that it copies. */
     SealedRows(
@@ -64,7 +68,11 @@ final class SealedRows {
         prepared = new Prepared[bids.size()];
         entries = new Entries[bids.size()];
         slots = new Digest[bids.size()];
-        revisions = revisions(bids, closeNs);
+        sets = IntStream.range(0, bids.size())
+                .filter(i -> bids.get(i).inSet())
+                .boxed()
+                .collect(Collectors.groupingBy(i -> bids.get(i).setId()));
+        revisions = revisions(closeNs);
         ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("sealer").daemon().factory());
@@ -81,7 +89,19 @@ final class SealedRows {
 
     /** A flawed row neither carries nor gets a link, or it would void sound ones. */
     boolean mayLink(int position) {
-        return linking && bids.get(position).flaw() == Flaw.NONE;
+        return linking
+                && bids.get(position).flaw() == Flaw.NONE
+                && !bids.get(position).inSet();
+    }
+
+    /** The positions of a set's rows. */
+    List<Integer> members(BidRow.SetId set) {
+        return Objects.requireNonNull(sets.get(set));
+    }
+
+    /** Of a set whose rows {@link #entry} has given. */
+    Entries commit(BidRow.SetId set) {
+        return Objects.requireNonNull(commits.get(set));
     }
 
     /** Of a row that may link. It waits if the row at that position in the slice is not sealed yet. */
@@ -107,32 +127,48 @@ final class SealedRows {
     }
 
     /** A row is dated when it falls due, as a trader's is, and above the earlier rows of its line. */
-    private static Revision[] revisions(List<BidRow> bids, long closeNs) {
+    private Revision[] revisions(long closeNs) {
         Map<BidRow.LineId, Revision> latest = new HashMap<>();
         Revision[] revisions = new Revision[bids.size()];
         for (int i = 0; i < revisions.length; i++) {
             BidRow bid = bids.get(i);
             Revision due = Revision.at(closeNs + TimeUnit.MILLISECONDS.toNanos(bid.atMs()));
-            revisions[i] = bid.line() == BidRow.OWN_LINE
-                    ? due
-                    : latest.merge(bid.lineId(), due, (last, _) -> due.above(last.value()));
+            List<Integer> together = bid.inSet() ? members(bid.setId()) : List.of(i);
+            if (together.getFirst() == i) {
+                for (int position : together) {
+                    Revision last = latest.get(bids.get(position).lineId());
+                    due = last == null ? due : due.above(last.value());
+                }
+                for (int position : together) {
+                    revisions[position] = due;
+                    if (bids.get(position).line() != BidRow.OWN_LINE) {
+                        latest.put(bids.get(position).lineId(), due);
+                    }
+                }
+            }
         }
         return revisions;
     }
 
     private void sealAlone(int from, int to) {
         SecureRandom random = new SecureRandom();
+        IntStream.range(from, to)
+                .filter(i -> bids.get(i).inSet() && members(bids.get(i).setId()).getFirst() == i)
+                .forEach(i -> sealSet(bids.get(i).setId(), random));
+        int[] single =
+                IntStream.range(from, to).filter(i -> !bids.get(i).inSet()).toArray();
         List<Prepared> sealed = sealer.prepare(
-                IntStream.range(from, to)
+                Arrays.stream(single)
                         .mapToObj(i -> value(bids.get(i), revisions[i]))
                         .toList(),
                 false,
                 random);
-        int[] unlinked = IntStream.range(from, to).filter(i -> !mayLink(i)).toArray();
-        Entries signed = Prepared.signed(
-                Arrays.stream(unlinked).mapToObj(i -> sealed.get(i - from)).toList());
-        IntStream.range(from, to).filter(this::mayLink).forEach(i -> {
-            prepared[i] = sealed.get(i - from);
+        int[] unlinked = Arrays.stream(single).filter(i -> !mayLink(i)).toArray();
+        Entries signed = Prepared.signed(Arrays.stream(unlinked)
+                .mapToObj(i -> sealed.get(Arrays.binarySearch(single, i)))
+                .toList());
+        Arrays.stream(single).filter(this::mayLink).forEach(i -> {
+            prepared[i] = sealed.get(Arrays.binarySearch(single, i));
             slots[i] = prepared[i].slot();
         });
         for (int n = 0; n < unlinked.length; n++) {
@@ -147,6 +183,19 @@ final class SealedRows {
                         case NONE, RESEND, COPIED -> entry;
                     });
         }
+    }
+
+    private void sealSet(BidRow.SetId set, SecureRandom random) {
+        List<Integer> members = members(set);
+        Sealer.SealedSet sealed = sealer.sealSet(
+                members.stream().map(i -> value(bids.get(i), revisions[i])).toList(), random);
+        for (int n = 0; n < members.size(); n++) {
+            Entries entry = sealed.members().only(n);
+            keep(
+                    members.get(n),
+                    bids.get(members.get(n)).flaw() == Flaw.BAD_SIGNATURE ? withBadSignature(entry) : entry);
+        }
+        commits.put(set, sealed.commit());
     }
 
     /** Redoes the copied rows, now that every earlier row is sealed. */
@@ -182,7 +231,8 @@ final class SealedRows {
                 revision,
                 Entries.NO_MARK,
                 bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
-                new Money(bid.deposit()));
+                new Money(bid.deposit()),
+                bid.quantity());
     }
 
     private void keep(int position, Entries entry) {

@@ -23,9 +23,9 @@ public record DayRecord(
     private static final List<String> HISTORY =
             List.of("row", "slot", "sent_us", "answered_us", "answer", "reason", "stamp_us", "order");
     private static final List<String> REVEALED =
-            List.of("lot", "slot", "account", "amount", "deposit", "stamp_us", "order", "status");
+            List.of("lot", "slot", "account", "amount", "deposit", "stamp_us", "order", "status", "quantity", "filled");
     private static final List<String> RESULTS =
-            List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price");
+            List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price", "asked", "sold");
     private static final List<String> BALANCES = List.of("account", "free", "held", "charged");
     private static final List<String> READS = List.of("row", "when", "sent_us", "answered_us", "answer", "missing");
     private static final Words<ReadRow.When> WHENS = new Words<>(ReadRow.When.class);
@@ -37,8 +37,8 @@ public record DayRecord(
     public static DayRecord read(Path dir) {
         return new DayRecord(
                 CsvReader.list(dir.resolve("history.csv"), HISTORY, DayRecord::historyRow),
-                CsvReader.list(dir.resolve("revealed.csv"), REVEALED, DayRecord::revealedRow),
-                CsvReader.list(dir.resolve("results.csv"), RESULTS, DayRecord::resultRow),
+                CsvReader.list(dir.resolve("revealed.csv"), REVEALED.subList(0, 8), DayRecord::revealedRow),
+                CsvReader.list(dir.resolve("results.csv"), RESULTS.subList(0, 7), DayRecord::resultRow),
                 CsvReader.list(
                         dir.resolve("balances.csv"),
                         BALANCES,
@@ -76,14 +76,37 @@ public record DayRecord(
                         row.deposit(),
                         row.stampUs(),
                         row.order(),
-                        row.status()));
+                        row.status(),
+                        row.quantity() == 0 ? null : row.quantity(),
+                        row.filled() == RevealedRow.WHOLE ? null : row.filled()));
         CsvWriter.write(dir.resolve("results.csv"), RESULTS, results, (row, out) -> {
             Sale sale = row.sale();
             Long seenUs = row.outcome() == Outcome.SEALED ? null : row.seenUs();
-            if (sale == null) {
-                out.row(row.validator(), row.lot(), seenUs, row.outcome(), "", "", "");
+            ResultRow.Megawatts mw = row.megawatts();
+            if (mw != null) {
+                out.row(
+                        row.validator(),
+                        row.lot(),
+                        seenUs,
+                        row.outcome(),
+                        "",
+                        "",
+                        mw.sold() == 0 ? null : mw.price(),
+                        mw.asked(),
+                        mw.sold());
+            } else if (sale == null) {
+                out.row(row.validator(), row.lot(), seenUs, row.outcome(), "", "", "", "", "");
             } else {
-                out.row(row.validator(), row.lot(), seenUs, row.outcome(), sale.slot(), sale.account(), sale.price());
+                out.row(
+                        row.validator(),
+                        row.lot(),
+                        seenUs,
+                        row.outcome(),
+                        sale.slot(),
+                        sale.account(),
+                        sale.price(),
+                        "",
+                        "");
             }
         });
         CsvWriter.write(
@@ -130,10 +153,19 @@ public record DayRecord(
                 row.whole("deposit"),
                 row.whole("stamp_us"),
                 row.text("order"),
-                row.word("status", STATUSES));
+                row.word("status", STATUSES),
+                (int) row.wholeOr("quantity", 0),
+                (int) row.wholeOr("filled", RevealedRow.WHOLE));
     }
 
     private static ResultRow resultRow(CsvReader.Row row) {
+        if (!row.text("asked").isEmpty()) {
+            return ResultRow.cleared(
+                    (int) row.whole("validator"),
+                    row.text("lot"),
+                    row.whole("seen_us"),
+                    new ResultRow.Megawatts(row.whole("asked"), row.whole("sold"), row.wholeOr("price", 0)));
+        }
         Outcome outcome = row.word("outcome", OUTCOMES);
         Sale sale = outcome == Outcome.SOLD
                 ? new Sale(Digest.fromHex(row.text("slot")), row.text("account"), row.cents("price"))

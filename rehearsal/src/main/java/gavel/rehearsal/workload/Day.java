@@ -1,6 +1,10 @@
 package gavel.rehearsal.workload;
 
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Ties;
 import gavel.rehearsal.files.JsonFiles;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +20,9 @@ public record Day(
         long opensMs,
         long endsMs,
         @Nullable Recipe recipe,
-        @Nullable String noisyAccount) {
+        @Nullable String noisyAccount,
+        @Nullable Ties ties,
+        @Nullable Collateral collateral) {
     public static final int VERSION = 1;
     static final long MAX_SPAN_MS = 86_400_000;
 
@@ -34,6 +40,23 @@ public record Day(
         if (endsMs <= 0 || endsMs > MAX_SPAN_MS) {
             throw new IllegalArgumentException("ends_ms must be positive, and within a day of the close");
         }
+    }
+
+    public Day(
+            int version,
+            int validators,
+            int threshold,
+            long opensMs,
+            long endsMs,
+            @Nullable Recipe recipe,
+            @Nullable String noisyAccount) {
+        this(version, validators, threshold, opensMs, endsMs, recipe, noisyAccount, null, null);
+    }
+
+    public MarketRules market() {
+        return new MarketRules(
+                Objects.requireNonNullElse(ties, Ties.EARLIEST),
+                Objects.requireNonNullElse(collateral, Collateral.DEPOSIT));
     }
 
     /** Two thirds, rounded up: 14 of 21. */

@@ -1,5 +1,6 @@
 package gavel.rehearsal.workload;
 
+import gavel.protocol.market.Product;
 import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
@@ -22,11 +23,11 @@ import java.util.function.Predicate;
 
 /** One auction day. The bids are streamed, because a large day's do not fit in a small machine. */
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
-    private static final List<String> LOT_COLUMNS = List.of("lot", "reserve");
+    private static final List<String> LOT_COLUMNS = List.of("lot", "reserve", "quantity", "minutes");
     private static final List<String> ACCOUNT_COLUMNS =
             List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
     private static final List<String> BID_COLUMNS =
-            List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line");
+            List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line", "quantity", "set");
     private static final Words<Flaw> FLAWS = new Words<>(Flaw.class);
     private static final Words<Reading> READINGS = new Words<>(Reading.class);
 
@@ -52,8 +53,12 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         Map<String, Integer> accountIndex = new HashMap<>();
         List<LotRow> lots = CsvReader.list(
                 dir.resolve("lots.csv"),
-                LOT_COLUMNS,
-                row -> new LotRow(define(row, "lot", lotIndex), row.cents("reserve")));
+                LOT_COLUMNS.subList(0, 2),
+                row -> new LotRow(
+                        define(row, "lot", lotIndex),
+                        row.cents("reserve"),
+                        count(row, "quantity", 0, Product.MAX_MW),
+                        count(row, "minutes", LotRow.HOUR, Product.MAX_MINUTES)));
         if (lots.isEmpty()) {
             throw new BadFileException(dir.resolve("lots.csv"), "an auction needs at least one lot");
         }
@@ -111,10 +116,12 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
     /** Streams every bid, so that any error shows before a cluster is started, and counts them. */
     public long check() {
         LongAdder rows = new LongAdder();
+        MarketRows market = new MarketRows(lots);
         bids.forEach(bid -> {
             if (accounts.get(bid.account()).isGreedy()) {
                 throw new IllegalArgumentException("a greedy account can have no rows");
             }
+            market.check(bid);
             rows.increment();
         });
         return rows.sum();
@@ -130,7 +137,9 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                     bid.withdraws() ? null : bid.amount(),
                     bid.deposit(),
                     bid.flaw(),
-                    bid.line() == BidRow.OWN_LINE ? null : bid.line()));
+                    bid.line() == BidRow.OWN_LINE ? null : bid.line(),
+                    bid.quantity() == 0 ? null : bid.quantity(),
+                    bid.set()));
         }
     }
 
@@ -139,7 +148,15 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         Files.createDirectories(dir);
         Files.deleteIfExists(dir.resolve("bids.csv"));
         JsonFiles.write(dir.resolve("day.json"), day);
-        CsvWriter.write(dir.resolve("lots.csv"), LOT_COLUMNS, lots, (lot, out) -> out.row(lot.name(), lot.reserve()));
+        CsvWriter.write(
+                dir.resolve("lots.csv"),
+                LOT_COLUMNS,
+                lots,
+                (lot, out) -> out.row(
+                        lot.name(),
+                        lot.reserve(),
+                        lot.isDivisible() ? lot.quantity() : null,
+                        lot.isDivisible() ? lot.minutes() : null));
         CsvWriter.write(
                 dir.resolve("accounts.csv"),
                 ACCOUNT_COLUMNS,
@@ -159,6 +176,13 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
             throw row.wrong(column, "at most a day, in milliseconds");
         }
         return (int) ms;
+    }
+
+    private static int count(CsvReader.Row row, String column, int ifEmpty, int most) {
+        if (row.wholeOr(column, 1) < 1 || row.wholeOr(column, 1) > most) {
+            throw row.wrong(column, "from 1 to " + most);
+        }
+        return (int) row.wholeOr(column, ifEmpty);
     }
 
     private static String define(CsvReader.Row row, String column, Map<String, Integer> index) {
@@ -202,7 +226,9 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                     withdraws ? BidRow.WITHDRAWN : row.cents("amount"),
                     withdraws ? 0 : row.cents("deposit"),
                     row.word("flaw", FLAWS),
-                    row.wholeOr("line", BidRow.OWN_LINE));
+                    row.wholeOr("line", BidRow.OWN_LINE),
+                    withdraws ? 0 : count(row, "quantity", 0, Product.MAX_MW),
+                    row.text("set").intern());
             if (bid.atMs() < lastAtMs) {
                 throw new IllegalArgumentException("rows must be sorted by at_ms");
             }

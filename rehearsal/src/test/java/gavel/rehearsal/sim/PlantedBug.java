@@ -429,7 +429,10 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
             bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 4)
                     .in("protocol.tally.Standing", "return switch (this)", "return this == SUSPENDED || switch (this)")
-.in("protocol.ledger.Bidders", "status(key) != KeyStatus.ADMITTED", "status(key) == KeyStatus.REVOKED"),
+                    .in(
+                            "protocol.ledger.Bidders",
+                            "status(key) != KeyStatus.ADMITTED",
+                            "status(key) == KeyStatus.REVOKED"),
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 4)
                     .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
             bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
