@@ -1,5 +1,7 @@
 # Room: one limit for a shard, shared out between validators and accounts
 
+The last section has the present rule. The others are the rules that it replaced.
+
 ## The problem
 
 On 1.2.0, six accounts with no money each sent 199,680 bids with no deposit to each of 7 validators. Every copy went into a
@@ -115,11 +117,34 @@ bid has been turned away six times and it has begun to pace itself, which takes 
 Results took 12 to 16 s. The liars record nothing, so their million entries get all their share work after the close. A limit on unrecorded entries
 was not built, because liars could as well fill their lanes in the last seconds.
 
-## What is not solved
+## One rule
 
-- A hundred accounts that put down as much as the hundred busiest traders cannot be told from them, and 200 times 75,000 fits no shard.
-- A client's copy of bytes in a firm batch costs no room and no share. A liar's copy costs a share, within the liar's own part.
-  Skipping it would make a chunk depend on other lanes, whose order is not known before the cut, and would change the evidence that an audit reads.
-  It would also gain nothing, since the liar can fill the same room with new bids of an account of its own.
-- A validator whose count lags behind the others' can let an account pass its 200,000 by one part, which is a 21st at most. Ruling that out takes a part set
-  aside for each validator, and seven dead ones would then cost every trader a third of its limit.
+By 3.0.0 there were eight kinds of room, and three faults remained. A hundred accounts with refundable deposits shut out the large traders. A shard that was
+over 47% full could not take every withdrawal. An account with no room heard `busy` until the close. Deposits could not stay the price either, since an
+auction under a credit limit has none.
+
+Now a validator keeps a 14th of each allowance that the exchange sets, and a 14th of a withdrawal for each bid. The rest is common.
+
+| tried or weighed | what went wrong |
+| --- | --- |
+| keep room for the default allowance too | 40,000 times 75,000 fits no shard. Only the exchange can tell a large trader from a greedy one |
+| withdrawals inside the old limit | a standard day and its withdrawals need 3.3 million, and 14 lanes had 2.4. So the rule needed [flat storage](flat-storage.md) |
+| a twelfth of the free common room for each account | the busiest trader was sent elsewhere with 7 down. And I had tested only greedy accounts that come together: a hundred in turn would leave 0.03% |
+| **a sixth, and only a 500th of the lanes' last ninth** | chosen |
+| keep exactly a 14th | the batches came out of it: 259 withdrawals and 26,593 allowed bids were lost in `RoomTest`. Batches now have a margin and a spare room |
+| an exact allowance | 21 validators that each see the same remainder may each take a 21st of it in a round. A file that just fits would take many rounds |
+
+So the allowance is a floor and not an exact ceiling. On real processes an allowance of 45,000 let 49,496 bids in, because a file of 10,000 was in flight. What
+protects other accounts is the room, which each validator counts alone and exactly.
+
+Repeated files of 10,000 rows used to stop getting receipts near 30,000 entries. I did not trace that on the old code. Its arithmetic gives an account about that much in a local cluster's
+small heaps, and then only `busy`. With 256 MB heaps the fourth file now ends after 39,310 bids with a message that names the allowance.
+
+With 3 validators of 256 MB, 400 accounts placed 369,108 bids before they were refused. One validator was killed, and all 369,108 were withdrawn.
+
+### What is not solved
+
+- With no allowance set, a hundred greedy accounts leave each account about 15 bids. The old rule did better against greedy accounts with no deposits, and worse against rich ones.
+- A lone withdrawal takes seven times the room of one in a file. Once the spare room is used, an account that withdraws one by one can run out of its kept room.
+- Kept room lies idle at the validators that a client does not use. Allowances for every account on a very full day make clients roam.
+- Liars' lanes hold a third of a limit that is now 2.5 times larger, and all of it may need shares.

@@ -119,7 +119,7 @@ final class Chunks {
      */
     boolean fits(Combination combination) {
         Heads heads = finder.heads();
-        return seesEveryLane && finder.isFinal()
+        return (seesEveryLane && finder.isFinal())
                 ? heads.allow(combination.chunk(), combination.skips())
                 : combination.skips().hasAll(heads.forbidden(combination.chunk()));
     }

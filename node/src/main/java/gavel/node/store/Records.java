@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -47,7 +48,7 @@ final class Records {
 
     /** The body of the record with this position's salt and number, if it is there and whole. */
     static Optional<byte[]> read(FileChannel file, long offset, Position at) throws IOException {
-        ByteBuffer header = read(file, offset, HEADER_BYTES);
+        ByteBuffer header = ByteBuffer.wrap(read(file, offset, HEADER_BYTES));
         if (header.limit() < HEADER_BYTES || header.getLong() != at.salt() || header.getLong() != at.number()) {
             return Optional.empty();
         }
@@ -55,18 +56,19 @@ final class Records {
         if (length <= 0 || offset + HEADER_BYTES + length > file.size()) {
             return Optional.empty();
         }
-        byte[] body = read(file, offset + HEADER_BYTES, length).array();
+        byte[] body = read(file, offset + HEADER_BYTES, length);
         return checksum(List.of(body)) == header.getInt() ? Optional.of(body) : Optional.empty();
     }
 
     /** It has fewer bytes if the file ends first. */
-    static ByteBuffer read(FileChannel file, long offset, int bytes) throws IOException {
-        ByteBuffer content = ByteBuffer.allocate(bytes);
+    static byte[] read(FileChannel file, long offset, int bytes) throws IOException {
+        byte[] all = new byte[bytes];
+        ByteBuffer content = ByteBuffer.wrap(all);
         int got = 0;
         while (content.hasRemaining() && got >= 0) {
             got = file.read(content, offset + content.position());
         }
-        return content.flip();
+        return content.hasRemaining() ? Arrays.copyOf(all, content.position()) : all;
     }
 
     static int checksum(List<byte[]> parts) {

@@ -93,11 +93,11 @@ final class Segments implements Closeable {
         long offset = fields.getLong();
         int length = fields.getInt();
         try (FileChannel file = FileChannel.open(path)) {
-            ByteBuffer value = Records.read(file, offset, length);
-            if (value.limit() < length || Records.checksum(List.of(value.array())) != fields.getInt()) {
+            byte[] value = Records.read(file, offset, length);
+            if (value.length < length || Records.checksum(List.of(value)) != fields.getInt()) {
                 throw new DamageException(path + " is cut or has a bad checksum at " + offset);
             }
-            return value.array();
+            return value;
         } catch (NoSuchFileException _) {
             throw new DamageException(path + " is gone");
         }
