@@ -126,7 +126,7 @@ def read_counters(pids, url):
 
 
 def measure(pids, url, close, times):
-    """What each turn of the spacing has used. Threads are subtracted one by one, since some end meanwhile."""
+    """What each turn of the delay has used. Threads are subtracted one by one, since some end meanwhile."""
     first = int(close + times[0] + LEAD_S) // TURN_S * TURN_S
     turns, before = [], None
     for end in range(first, int(close - TAIL_S + TURN_S / 2), TURN_S):

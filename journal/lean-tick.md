@@ -38,7 +38,7 @@ That gave five causes.
 1. **The tick's code was not compiled.** 35 of the core thread's 129 ms were in the interpreter or in code that still counted its branches, and
    9 more in stubs for calls through interfaces. A method needs 5,000 calls, and one that runs once a tick gets those in 85 s. One in a timer never does.
 2. **A path costs what it takes to fetch its code, and hardly more for more data.** With 7 validators a tick cost as much as with 11. So the lever is how often each path runs.
-3. **The cost of a second is mostly packets that are not ticks.** There were 242 a second, against 231 in ticks. Heartbeats are a sixth of them. I put most of
+3. **The cost of a second is mostly packets that are not ticks.** There were 242 a second, against 231 in ticks. Heartbeats are a sixth of them. I wrongly put most of
    the rest down to the two questions by which a validator confirms a refusal, which all peers answer, and each of which wakes two threads at both ends.
 4. **Votes were decoded into objects**, through boxed numbers, although a tick's lists nearly all have the same bytes.
 5. **Repair feeds an overload.** Two runs on too few cores fell to 3 or 4 ticks a second, and stayed there even at 300 bids a second. Owners asked
@@ -55,3 +55,45 @@ parsing the query string 6%, and encoding the receipt 4%.
 4. Let small messages ride on ticks, and timers on wakings that happen anyway.
 5. Keep votes flat, and count equal lists together.
 6. Read the peers in sweeps.
+
+## What each change gained
+
+Times are ms in each second for one validator, from one run each on six shared cores. Where it could be, the variants ran side by side in one cluster.
+
+| change | measured | verdict |
+| --- | --- | --- |
+| Compile after a twentieth of the calls | 7 validators, side by side, in two runs: the core thread 147 and 183 to 101, and 155 to 127 and 134. The compiler 91 to 130 before, and 23 to 36 after | kept |
+| Quieter repair: ask at the lane's pace, get certificates from three peers, verify no list twice | not measured by itself, and the two overloads have not been run again | kept |
+| Flat votes | 10 validators, side by side: the links' thread 65 to 62, and the core thread 85 to 87. That is within the noise. The work that it removes is four times as much with 21 | kept |
+| Waves | 10 validators: all threads 246 to 225, and the core thread 94 to 84. With 4 cold validators and ticks delayed by 11 ms, the median went from 75 to 93 ms, and was 72 either way in the last 10 s | kept |
+| Questions that ride on ticks (b0a37610) | no fewer packets with 10 validators, and about 4% fewer with 21. Each read waits up to two ticks longer | left out |
+| Sweeps of the peers, 1 ms apart (on the branch `tick-sweeps`) | 10 validators, side by side: the links' thread 74 to 81, and the core thread 95 to 92 | left out |
+
+Compiling sooner is dearer for a cold process. A whole small rehearsal of five cold validators took 213 s of CPU against 154, and 41 s against 35. So rehearsals whose heaps skip the warm-up keep the usual
+thresholds. A real validator that restarts at the close pays that price, and I have not timed it. A fifth of the calls gained less, and a seventieth no more. Lower thresholds for the
+optimising compiler alone left it 67 ms of work, and more inlining doubled its work for nothing.
+
+All but the sweeps then ran against the start (a7487c5e and ecf7d07c), in turn, with 21 validators on 32 cores at 3,000 and 12,000 bids a second. Every bid still needed shares, which took half of the machine.
+
+| | before | after |
+| --- | --- | --- |
+| core thread | 201, 187, 192 | 148, 145, 139 |
+| links' thread | 104, 111, 113 | 95, 101, 94 |
+| store's thread | 32, 31, 32 | 27, 25, 26 |
+| CPU per bid, µs | 3,187, 2,741, 2,668 | 2,762, 2,719, 2,491 |
+| rush wait, ms | 839, 375, 441 | 460, 577, 441 |
+
+So the three threads cost a fifth less, where the aim was a half to two thirds, and the rush wait did not change. The compiler took about as much in both, unlike on the six cores.
+
+## Wrong guesses
+
+- I blamed the questions behind refusals for the packets that are not ticks, without counting them. Riding removed few. TCP's own acknowledgements are the next suspect.
+- The benchmark first forced the time between ticks, and all the figures above but the median come from that. Each process then ticks in a phase of its own, so a wave's votes spread over
+  several ticks, and the store woke as often as before. It now delays the ticks as a network does. Waves should gain more that way, but I have no warm pair of runs that shows it.
+- I expected sweeps to save most of the wakings. With 9 peers, few packets come within a millisecond of each other, and the rest is a waking of its own. With 20 on a real network that may differ.
+- Running most validators cold, to fit more on few cores, only overloaded them.
+
+## What is left
+
+After waves, the core and links' threads of one of 10 validators took 147 ms. Sleeping and waking were 30 of those, sockets and TLS 27, signatures and proofs 19, and weighing and decoding 7. One thread for
+both would remove some of the wakings, but would put TLS and decoding in line with the tick at the peak. It was not built. Nor were sweeps of the clients' sockets, or later notices.
