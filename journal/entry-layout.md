@@ -1,6 +1,11 @@
 # One next layout for entries
 
-This is a plan. None of it is built.
+This was the plan, and it was built with four changes:
+
+- The plain bid stayed, with zeros for its line and revision. Programs that follow the manual of 3.0.0 seal one, and it costs one line of the form check.
+- A link inside a set has no position, and always leads to the sealed member before it. So the tag is a hash of all the members, or one mask could hide two keys.
+- The body's mask also hashes four bytes of u. Without them, one guess at a 128-bit key could be tried on every bid of the day at once.
+- `Entries` keeps its constants for today's layout. Only the reading of fields goes through a `Layout`.
 
 ## The problem
 

@@ -12,12 +12,9 @@ import java.util.TreeSet;
 
 /**
  * Holds chunks back while later bids may still link to their heads, since a share of such a bid would be wasted. On the
- * standard day that saves seven shares in eight: see journal/key-links.md. It bears only on time.
+ * standard day that saves six shares in seven: see journal/key-links.md. It bears only on time.
  */
 final class Deferral {
-
-    /** A chunk waits for all but one of so many parts of the time until the last seconds, so the work drains evenly. */
-    private static final int PARTS = 8;
 
     private final Self self;
     private final long closeNs;
@@ -63,8 +60,9 @@ final class Deferral {
         return due;
     }
 
+    /** A longer wait would save a few more shares, but would crowd the work together just when receipts need the cores. */
     private boolean isDue(long stampNs) {
         long spareNs = closeNs - Timer.LAST_SECONDS.ns() - stampNs;
-        return self.host().wallNs() - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs - spareNs / PARTS);
+        return self.host().wallNs() - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs / 2);
     }
 }

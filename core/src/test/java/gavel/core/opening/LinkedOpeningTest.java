@@ -37,7 +37,7 @@ class LinkedOpeningTest {
 
     @Test
     void linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds() {
-        all.agenda.runFor(ofSeconds(3));
+        all.agenda.runFor(ofSeconds(2));
         assertThat(all.sent(Shared.class)).isNotEmpty();
         assertThat(ofTheChain(all)).isEmpty();
         all.agenda.runFor(ofMillis(2_500));

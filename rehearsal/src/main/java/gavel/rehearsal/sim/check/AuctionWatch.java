@@ -110,7 +110,7 @@ public final class AuctionWatch {
 
     /** The entries that need shares. Only once it is closed. */
     Stream<Bid> heads() {
-        return heads.stream().filter(bid -> !isBarred(bid));
+        return heads.stream().filter(bid -> !model().hasBarredKey(bid));
     }
 
     /** Only once it is closed. */

@@ -246,9 +246,13 @@ final class Eavesdropper {
                 () -> sender + " sent " + what + " before its maker's clock passed the close of " + auction.sale());
     }
 
-    /** The u of each ciphertext that a closed auction opens. */
+    /** The u of each ciphertext that may get shares in a closed auction. A set's members open only through its commit. */
     private Set<Element> openable(AuctionWatch closed) {
-        return openable.computeIfAbsent(closed, _ -> ciphertexts(closed, closed.inCut().stream()));
+        return openable.computeIfAbsent(
+                closed,
+                _ -> ciphertexts(
+                        closed,
+                        closed.inCut().stream().filter(bid -> !bid.entry().isMember(0))));
     }
 
     /** The u of each sound one among these bids and the auction's reserves. */

@@ -111,6 +111,11 @@ final class NaiveTally {
         return isWellSigned(bid) && admitted.bars().containsKey(bid.entry().key(0));
     }
 
+    /** The same whatever its shard and signature. */
+    boolean hasBarredKey(Bid bid) {
+        return admitted.bars().containsKey(bid.entry().key(0));
+    }
+
     /** Whether both count, and are values of one line. */
     boolean shareALine(Bid one, Bid other) {
         return counts(one)

@@ -1,0 +1,67 @@
+# Key links
+
+## The problem
+
+Opening a bid takes 14 checks of its proof, 14 shares and a combination. That was about 520 of the 1,834 µs that a bid cost, and a shard took bids three times as fast as it
+could open them. Following a link takes two hashes at each validator, about 0.3 µs. With one head in 17, the arithmetic's floor is therefore near 520 / 17 + 21 × 0.3, or 37 µs a bid.
+[The manual](../docs/cryptography.md#key-links) has the rules.
+
+## Decisions
+
+**Heads go by position, not by slot.** The first design made a slot a head or not, over all its copies, so that liars could not choose between two outcomes. That needs a table of
+every slot. But a row already takes the amount at one copy's position, and the cut fixes which copy before anything opens. So the table went. The price is that a spare copy is a
+head, and copies were 2% of a full shard. A liar can make heads by replaying bids, but could always fill its lanes with bids of its own.
+
+**A readable bid never links to a write-only one.** The first design missed this. A copy of the key reads the first, and would have followed its link.
+
+**A member checks what an opener skips.** So any combination with a testimony has every final head, and a refill can take one without knowing the other lanes. The same bitmap
+keeps barred bids out of exports.
+
+**Witnesses sign the final heads,** and not what their combination covers. A liar could otherwise give everyone a different combination, so that no two signed alike. A head with no
+link is still sent as its amount, in 4 bytes rather than 16.
+
+**Each entry has a row of 64 bytes,** so that following links needs no pass over the batches after the release.
+
+**A row has no evidence of its link.** That would mean storing 24 bytes for every bid, and a refill would have to follow all links again. Shares and a row can differ only if the bidder made a
+false link or proof, and the export settles that.
+
+**The brakes and hedges of the opening stayed.** A day without links must be no slower than before, and needs them all.
+
+## When to make shares
+
+This replays the standard day's times, with receipts after 130 ms. It ends with 88,968 heads.
+
+| a chunk waits | shares in all | left at the close |
+| --- | --- | --- |
+| not at all | 1,323,000 | 13,000 |
+| half of the time until 5 s before the close, and at least 1 s | 199,000 | 28,000 |
+| nine tenths of that time | 151,000 | 28,000 |
+| until the close | 89,000 | 89,000, in 1,462 chunks |
+
+Linking to the newest receipt rather than the oldest saves about 5% of the shares.
+
+## Measured
+
+21 validators and the generator shared 32 cores, and had 300,000 bids in 32 s over shared connections. That fills the machine, so the times are far above a cluster's.
+
+| | CPU per bid, µs | results, s | rush wait, ms | missed |
+| --- | --- | --- | --- | --- |
+| before links | 3,367; 3,377; 3,274 | 5.5; 6.0; 5.4 | 309; 431; 318 | 0; 0; 0 |
+| `--no-links` | 3,365; 3,330 | 6.0; 5.5 | 462; 464 | 0; 0 |
+| links, waiting seven eighths | 2,492; 2,433; 2,425 | 3.1; 2.8; 2.8 | 726; 698; 493 | 1,346; 0; 79 |
+
+Waiting seven eighths was a wrong guess. It counted shares and forgot that it does the whole day's chunks at eight times their rate, in the rush. The median wait went from 38 to 88 ms
+at 8 s before the close. On a later commit, one run of each gave:
+
+| | CPU per bid, µs | results, s | rush wait, ms | missed |
+| --- | --- | --- | --- | --- |
+| waiting seven eighths | 2,638 | 3.2 | 1,083 | 0 |
+| waiting half, with 8 generator loops in place of 3 | 2,614 | 2.8 | 378 | 0 |
+
+The first of these had a busier host. We took the half.
+
+## What is left
+
+Share work still took about 100 core-seconds of that day, or 330 µs a bid, which is nine times the floor. The hold came 2.0 s after the close, and the amounts 0.7 s later. The likely cause
+is each chunk's fixed cost, since a chunk still has 1,024 positions however few are heads, and every validator verifies 14 proofs and 14 signatures for it. That has not been profiled. Chunks
+that span more positions where heads are sparse would be the next step.
