@@ -267,3 +267,25 @@ validator, finds the reserves of an auction with few lots. In 1.2.0 that key tol
 
 **A liar whose blind was not logged could offer one false proof after another,** and each took an urgent worker about 5 ms. Honest processes pass on
 only commands that they have verified, so one false command now has its sender's commands ignored for 5 s.
+
+## Key links
+
+A reader who had written neither went through the links' code and steps 5 and 6 of the argument. It found no way to open a bid early, to open one that
+missed the cut, or to void another key's.
+
+| attempt | why it fails |
+| --- | --- |
+| a receipt that names another place, so that an honest link voids a neighbour | the root hashes the count, and the quorum signs the batch's end |
+| a copy of a bid, or of its link, at a lower position | the copy is a head, and carries the same true link |
+| a rival's ciphertext with no valid proof, opened through a link | the link would have to carry the rival's key |
+| two restored machines that link one slot in two ways | each link names a position that had a receipt first, so there is no ring |
+| a bar that reaches one validator late | bars only grow, none comes after the first cut, and the final heads wait for the cut |
+
+300 random cuts with replays, forgeries, strangers' links, twice-signed slots and abandoned sets opened all 22,770 of the honest key's positions as they should. Seven
+real processes took links, sets, two bars and a withdrawn lot. One missed the bars, and all were killed just after the close. Rows, shares and the audit agreed, and the audit passed again after two disks were refilled.
+
+Two statements were wrong, and have been corrected.
+
+- **A bad proof does not always make a bid unopenable.** Nobody checks the proof of a bid that a link decides. Checking would give back much of what links save, and only the
+  bidder itself can do this, with a liar's help.
+- **Thirteen liars can give one position two receipts.** The argument had assumed one. It needs only that no single key can be guessed.

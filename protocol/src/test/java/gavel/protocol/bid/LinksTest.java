@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import gavel.protocol.Money;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Receipt;
+import gavel.protocol.opening.LotShares;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -164,6 +165,36 @@ class LinksTest {
         cut.add(A, falselyLinked(anna, 20, B, 0));
         cut.add(A, falselyLinked(anna, 30, B, 1));
         assertThat(cut.cents()).containsExactly(20, 30, 10, 0);
+    }
+
+    /** Only a dishonest validator takes such an entry, and only its own key can link to it. */
+    @Test
+    void aLinkOpensItsTargetWhateverThatOnesProof() {
+        Prepared bid = bid(anna, 10);
+        byte[] bytes = Prepared.signed(List.of(bid)).bytes();
+        bytes[Entries.PROOF_AT]++;
+        Entries unproved = cut.sealer.sign(bytes, List.of(anna));
+        linker.acknowledged(
+                new Prepared(cut.sealer.auction(), anna, false, bid.key, bytes.clone()), cut.add(A, unproved));
+        send(B, bid(anna, 20));
+
+        assertThat(cut.headCount()).isEqualTo(1);
+        assertThat(cut.cents()).containsExactly(10, 20);
+        LotShares.Sealed asked = new LotShares.Sealed(cut.sealer.auction(), 0, 0, unproved, Optional.empty());
+        assertThat(asked.check(cut.sealer.cluster()).openable().count()).isZero();
+    }
+
+    @Test
+    void aCopyOfARivalsCiphertextOpensThroughNoLink() {
+        Entries rivals = send(A, bid(anna, 10));
+        Link rivalsLink = send(A, bid(anna, 20)).link(0);
+        byte[] copy = Prepared.signed(List.of(bid(bert, 30))).bytes();
+        System.arraycopy(rivals.bytes(), Entries.U_AT, copy, Entries.U_AT, Entries.LINK_AT - Entries.U_AT);
+        cut.add(B, cut.sealer.sign(copy, List.of(bert)));
+        Prepared head = bid(bert, 40);
+        head.fixLink(() -> Optional.of(new Link(Link.position(B, 0), rivalsLink.high(), rivalsLink.low())));
+        cut.add(B, Prepared.signed(List.of(head)));
+        assertThat(cut.cents()).containsExactly(10, 20, NONE, 40);
     }
 
     private Entries send(LaneId lane, Prepared bid) {
