@@ -74,11 +74,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a vote before fsync", LOST_OR_FORKED, 51, 24, 33, 52, 54, 83)
                     .on("POWER_CUT")
                     .in(
-                            "core.bidding.Lanes",
+                            "core.bidding.Ticks",
                             "self.store().afterSync(() -> onSynced(number, startNs));",
                             "self.host().after(Duration.ZERO, () -> send(number)); self.store().afterSync(() -> {});"),
             bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 6, 4)
-                    .in("core.bidding.Lanes", "if (replica.isCut() && self.active()) {", """
+                    .in("core.bidding.Ticks", "if (replica.isCut() && self.active()) {", """
                             if (!replica.isCut() && self.active() && voter.decide(self.host().wallNs())) {
                                 self.broadcast(new LaneMessage.Tick(
                                         replica.auction(), 0, Optional.empty(), voter.sign().votes(), Optional.empty()));
@@ -93,9 +93,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
             bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
-                    .in("core.bidding.Lanes", "if (replica.isCut() && self.active()) {", "if (self.active()) {")
+                    .in("core.bidding.Ticks", "if (replica.isCut() && self.active()) {", "if (self.active()) {")
                     .in(
-                            "core.bidding.Lanes",
+                            "core.bidding.Ticks",
                             "voter.decideAfterCut()",
                             "(replica.isCut() ? voter.decideAfterCut() : voter.decide(self.host().wallNs()) ? voter.sign() : Voter.Decision.NOTHING)"),
             bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
