@@ -76,7 +76,19 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
 test("awards have the MW that were won, the clearing price, the delivery and the charge", async () => {
   const desk = await beforeClose("day", 20, async (name, close) => {
     const auction = await list(name, close);
-    await market.bid("solar", auction, "set", book("first,10,50,"));
+    await market.bid("solar", auction, "set", book("first,4,5,", "second,9,100,"));
+    // The rival changes its book from TypeScript, so the awards also show that such a set counts.
+    const { client } = market;
+    const sealer = market.sealer(auction, "solar", await client.clock());
+    assert.deepEqual(
+      (await client.lines(sealer)).map(({ top, state }) => [top.lot, top.megawatts, state]),
+      [
+        [0, 5, "stands"],
+        [1, 100, "stands"],
+      ],
+    );
+    const steps = [1, 2].map((line) => ({ lot: 0, line, amountCents: 1000n, megawatts: 25, depositCents: 0n }));
+    assert.equal((await client.placeSet(sealer.set(steps, [{ lot: 1, line: 1 }]))).type, "acknowledged");
     const page = await market.openAt(auction, address);
     await see(page, "Quantity (MW)");
     await upload(page, book("first,9,31,top", "first,5.01,40,base", "second,3,20,", "cable,50,,"), BOOK);

@@ -123,6 +123,35 @@ test("a bid links to one that has its receipt, with Java's bytes, and never to a
   assert.equal(hasLink(sealer.bid(DRAFT)), false);
 });
 
+test("a set has Java's slots and links", () => {
+  const { revision, salts, members, commit } = vectors.set;
+  const steps = [1, 2].map((line) => ({
+    lot: 2,
+    line,
+    amountCents: 184_050n,
+    megawatts: line,
+    depositCents: 500_000n,
+  }));
+  const set = sealerAt(EPOCH_MS + revision).set(steps, [{ lot: 0, line: 1 }], drawing(salts + "01".repeat(3 * 64)));
+  // The proofs are random, and the signatures cover them.
+  const fixed = (entry: string) => [entry.slice(0, 2 * 160), entry.slice(2 * 288, 2 * 312)];
+  assert.deepEqual(
+    [...set.members, set.commit].map(({ bytes }) => fixed(bytesToHex(bytes))),
+    (members + commit).match(/.{752}/g).map(fixed),
+  );
+});
+
+test("a set's members are on their lines only if it is whole, and its commit is on none", async () => {
+  const sealer = sealerAt(NOW_MS);
+  const old = sealer.bid(DRAFT);
+  const { members, commit } = sealer.set([1, 2].map((line) => ({ ...DRAFT, line, amountCents: 70n })));
+  const amounts = async (...entries: gavel.Entry[]) =>
+    (await playing(() => ({ timeMs: NOW_MS, entries })).lines(sealer)).map(({ top }) => top.amountCents);
+  assert.deepEqual(await amounts(old, ...members), [190n]);
+  assert.deepEqual(await amounts(old, ...members.slice(0, 1), commit), [190n]);
+  assert.deepEqual(await amounts(old, commit, ...members.toReversed()), [70n, 70n]);
+});
+
 test("what stands, how it ties and what is unfunded are Java's", () => {
   assert.ok(vectors.books.length > 0);
   for (const book of vectors.books) {

@@ -3,12 +3,13 @@ import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
 import type { Draft, Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
+import { onLines, type SealedSet } from "./sets.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import { compareRanks, type RevealedRow } from "./verify.ts";
 
@@ -20,8 +21,9 @@ const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
 
-/** One of the account's entries. It has a rank if it has a receipt. */
-export type OwnEntry = Entry & Header & { amountCents: bigint | undefined; rank: Rank | undefined };
+/** One of the account's entries. It has a rank if it has a receipt, or if its set's commit has one. */
+export type OwnEntry = Entry &
+  Header & { amountCents: bigint | undefined; megawatts: number | undefined; rank: Rank | undefined };
 
 /** A line is `unconfirmed` while its last word has no receipt. That word may never count, and `place` gets it one. */
 export interface OwnLine extends LineValue<OwnEntry> {
@@ -101,10 +103,15 @@ export class Client {
       ),
     );
     const entries = unite(this.cluster, holdings);
-    const ranks = await this.ranks(entries);
-    const own = entries.map((entry): OwnEntry => {
+    // Also the members of a set that has no commit yet, since that may still come.
+    for (const entry of entries.filter((each) => !commitOf(each))) {
       sealer.see(entry);
-      return { ...entry, ...headerOf(entry), amountCents: sealer.readBack(entry), rank: ranks.get(entry) };
+    }
+    const placed = onLines(entries);
+    const ranks = await this.ranks([...new Set(placed.values())]);
+    const own = [...placed].map(([entry, proof]): OwnEntry => {
+      const { amountCents, megawatts } = sealer.read(entry) ?? {};
+      return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
     });
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
     return lineValues(own, fundsCents).map((value) => ({ ...value, state: stateOf(value) }));
@@ -175,6 +182,16 @@ export class Client {
     const parcels = this.queued.get(destination) ?? [];
     this.queued.set(destination, parcels);
     return new Promise((resolve) => parcels.push(new Parcel(entry, resolve)));
+  }
+
+  /**
+   * Places the members, and the commit once they all have receipts. The set counts if the fate is `acknowledged`, which is
+   * always the commit's. It is safe to repeat.
+   */
+  async placeSet({ members, commit }: SealedSet): Promise<Fate> {
+    const fates = await Promise.all(members.map((member) => this.place(member)));
+    const such = (wanted: Fate["type"]) => fates.find(({ type }) => type === wanted);
+    return such("refused") ?? such("unknown") ?? this.place(commit);
   }
 
   private flush(): void {

@@ -6,9 +6,11 @@ import { hash } from "./hash.ts";
 
 const KIND_AT = 1;
 const LOT_AT = 2;
+const INDEX_AT = 4;
 const REVISION_AT = 8;
 const KEY_AT = 16;
 const DEPOSIT_AT = 48;
+const TAG_AT = 56;
 const LINE_AT = 64;
 export const SALT_AT = 80;
 const MARK_AT = 88;
@@ -22,8 +24,11 @@ export const ENTRY_BYTES = 376;
 const VERSION = 3;
 const BID = 1;
 const WITHDRAWAL = 2;
+const COMMIT = 3;
 const MAX_LOT = 0xffff;
 const LINE_DIGITS = 32;
+
+export const NO_TAG: Hex = "00".repeat(8);
 
 /** A bid or a withdrawal, ready to send. Keep it until it has a receipt: a retry must send these very bytes. */
 export interface Entry {
@@ -47,6 +52,8 @@ export interface Header {
   depositCents: bigint;
   /** Stands for the trader's reference. */
   mark: Hex;
+  /** Its set's, or zeros. */
+  tag: Hex;
 }
 
 export function lineDigits(line: Line): Hex {
@@ -74,13 +81,46 @@ export function plainHeader(lot: number, key: Hex, depositCents: bigint): Uint8A
 }
 
 /** The header of a line's value, with a salt of 0. */
-export function datedHeader({ lot, key, line, revision, withdrawal, depositCents, mark }: Header): Uint8Array {
+export function datedHeader({
+  lot,
+  key,
+  line,
+  revision,
+  withdrawal,
+  depositCents,
+  mark,
+}: Omit<Header, "tag">): Uint8Array {
   const header = plainHeader(lot, key, depositCents);
   header[KIND_AT] = withdrawal ? WITHDRAWAL : BID;
   header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(lineDigits(line)), LINE_AT);
   header.set(hex(8).encode(mark), MARK_AT);
   return header;
+}
+
+/** Makes a salted header that of a set's member. */
+export function stage(header: Uint8Array, index: number, tag: Hex): void {
+  header.set(int.encode(index), INDEX_AT);
+  header.set(hexToBytes(tag), TAG_AT);
+}
+
+export function commitHeader(key: Hex, revision: number, tag: Hex, count: number, slots: Hex): Uint8Array {
+  const header = plainHeader(0, key, 0n);
+  header[KIND_AT] = COMMIT;
+  header.set(long.encode(BigInt(revision)), REVISION_AT);
+  header.set(hexToBytes(slots), LINE_AT);
+  stage(header, count, tag);
+  return header;
+}
+
+/** A member's place in its set. A commit has the number of members there. */
+export const indexOf = ({ bytes }: Entry) => new DataView(bytes.buffer, bytes.byteOffset).getUint32(INDEX_AT);
+
+/** What the entry says of its set, if it is a commit. */
+export function commitOf(entry: Entry): { count: number; slots: Hex } | undefined {
+  return entry.bytes[KIND_AT] === COMMIT
+    ? { count: indexOf(entry), slots: bytesToHex(entry.bytes.subarray(LINE_AT, U_AT)) }
+    : undefined;
 }
 
 export function headerOf({ bytes, slot }: Entry): Header {
@@ -95,6 +135,7 @@ export function headerOf({ bytes, slot }: Entry): Header {
     withdrawal: bytes[KIND_AT] === WITHDRAWAL,
     depositCents: fields.getBigUint64(DEPOSIT_AT),
     mark: bytesToHex(bytes.subarray(MARK_AT, U_AT)),
+    tag: bytesToHex(bytes.subarray(TAG_AT, LINE_AT)),
   };
 }
 

@@ -1,12 +1,14 @@
 /** What the tally would make of one account's entries in one auction, if these were all of them. */
 import type { Hex } from "./codec.ts";
-import { type Header, lineDigits } from "./entry.ts";
+import { type Header, lineDigits, NO_TAG } from "./entry.ts";
 import type { AuctionInfo } from "./records.ts";
 
 /** What the rules look at. `amountCents` is missing in a withdrawal, and where the key cannot read it. */
 export type Word = Pick<Header, "lot" | "line" | "revision" | "withdrawal" | "depositCents"> & {
   slot: Hex;
   amountCents: bigint | undefined;
+  megawatts?: number;
+  tag?: Hex;
 };
 
 export interface LineValue<W extends Word> {
@@ -30,14 +32,19 @@ export function lineage(all: AuctionInfo[], auction: Hex): Hex[] {
   return namesakes.slice(held + 1).map(({ id }) => id);
 }
 
-/** Negative if `a` overrides `b`: the highest revision does, then a withdrawal, and then the lowest slot. */
-const topFirst = (a: Word, b: Word) =>
-  b.revision - a.revision || Number(b.withdrawal) - Number(a.withdrawal) || (a.slot < b.slot ? -1 : 1);
+const byTag = ({ tag: a = NO_TAG }: Word, { tag: b = NO_TAG }: Word) => Number(a > b) - Number(a < b);
 
-/** The entries down from a bid that have its very price and deposit. Sealing a price again costs no rank. */
+/** Negative if `a` overrides `b`: the highest revision does, then the lowest tag, then a withdrawal, and then the lowest slot. */
+const topFirst = (a: Word, b: Word) =>
+  b.revision - a.revision || byTag(a, b) || Number(b.withdrawal) - Number(a.withdrawal) || (a.slot < b.slot ? -1 : 1);
+
+/** The entries down from a bid that have its very price, quantity and deposit. Sealing a price again costs no rank. */
 function unbrokenRun<W extends Word>(top: W, earlier: W[]): W[] {
-  const isSame = ({ amountCents, depositCents }: W) =>
-    amountCents !== undefined && amountCents === top.amountCents && depositCents === top.depositCents;
+  const isSame = ({ amountCents, megawatts, depositCents }: W) =>
+    amountCents !== undefined &&
+    amountCents === top.amountCents &&
+    megawatts === top.megawatts &&
+    depositCents === top.depositCents;
   const end = earlier.findIndex((word) => !isSame(word));
   return [top, ...(end < 0 ? earlier : earlier.slice(0, end))];
 }

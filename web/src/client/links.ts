@@ -9,6 +9,7 @@ import { hash } from "./hash.ts";
 import type { Receipt } from "./records.ts";
 
 const NO_LINK = new Uint8Array(SIGNATURE_AT - LINK_AT);
+const NO_POSITION = new Uint8Array(8);
 const BOOTS = 2 ** 24;
 
 interface Target {
@@ -23,6 +24,22 @@ export function masked(bytes: Uint8Array, mask: Hex): Uint8Array {
   return Uint8Array.from(bytes, (byte, at) => byte ^ (pad[at] ?? 0));
 }
 
+const linkTo = (target: Target, key: Hex) =>
+  concatBytes(target.position, masked(hexToBytes(target.key), hash("link-mask", key, target.position)));
+
+/** For one set. Each bid links to the one before, and the commit to the last, so none opens unless the commit does. */
+export class Chain {
+  #last: Hex | undefined;
+
+  next(key: Hex): Uint8Array {
+    return this.#last ? linkTo({ position: NO_POSITION, key: this.#last }, key) : NO_LINK;
+  }
+
+  expect(_: Entry, key: Hex): void {
+    this.#last = key;
+  }
+}
+
 /** For the bids of one key in one auction. Write-only bids need one of their own, or the key could read them through a link. */
 export class Links {
   readonly #targets: Target[] = [];
@@ -30,9 +47,7 @@ export class Links {
   /** The link of a new bid that has this key. */
   next(key: Hex): Uint8Array {
     const target = this.#targets.pop();
-    return target
-      ? concatBytes(target.position, masked(hexToBytes(target.key), hash("link-mask", key, target.position)))
-      : NO_LINK;
+    return target ? linkTo(target, key) : NO_LINK;
   }
 
   /** The bid becomes a target when its receipt comes. */

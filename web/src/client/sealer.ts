@@ -7,7 +7,9 @@ import { check, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
 import type { Entry, Line } from "./entry.ts";
 import {
   BODY_AT,
+  commitHeader,
   datedHeader,
+  ENTRY_BYTES,
   headerOf,
   PROOF_AT,
   plainHeader,
@@ -15,13 +17,15 @@ import {
   SIGNATURE_AT,
   signedPart,
   slotOf,
+  stage,
   U_AT,
 } from "./entry.ts";
 import { Envelopes, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
-import { Links, masked } from "./links.ts";
+import { Chain, Links, masked } from "./links.ts";
 import { Digest, EntryQuestion, type QuestionBody } from "./records.ts";
+import { type SealedSet, slotsHash } from "./sets.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
 const LEAST_REVISION = 2 ** 16;
@@ -30,6 +34,7 @@ const MOST_REVISION = 2 ** 40 - 1;
 const LAST_DATE = MOST_REVISION - 2 ** 20;
 const MAX_MEGAWATTS = 2 ** 31 - 1;
 const PADDING = new Uint8Array(16);
+const NO_MESSAGE = new Uint8Array(PROOF_AT - BODY_AT);
 
 const NO_MARK: Hex = "00".repeat(8);
 
@@ -73,6 +78,14 @@ export function readSeed(json: string): Uint8Array {
 export const revisionAt = (timeMs: number) =>
   Math.max(LEAST_REVISION, Math.min(Math.floor(timeMs) - EPOCH_MS, LAST_DATE));
 
+function messageOf({ amountCents, megawatts = 0 }: Draft): Uint8Array {
+  check(
+    Number.isInteger(megawatts) && megawatts >= 0 && megawatts <= MAX_MEGAWATTS,
+    `${megawatts} is no whole number of MW`,
+  );
+  return concatBytes(money.encode(amountCents), long.encode(BigInt(megawatts)), PADDING);
+}
+
 /** Makes and reads one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
   readonly key: Hex;
@@ -98,12 +111,8 @@ export class Sealer {
   }
 
   bid(draft: Draft, random: Random = randomBytes): Entry {
-    const { lot, line, replaces, reference, depositCents, megawatts = 0 } = draft;
-    check(
-      Number.isInteger(megawatts) && megawatts >= 0 && megawatts <= MAX_MEGAWATTS,
-      `${megawatts} is no whole number of MW`,
-    );
-    const plaintext = concatBytes(money.encode(draft.amountCents), long.encode(BigInt(megawatts)), PADDING);
+    const { lot, line, replaces, reference, depositCents } = draft;
+    const plaintext = messageOf(draft);
     if (line === undefined && !replaces) {
       check(!reference, "a bid with a reference needs a line");
       return this.seal(plainHeader(lot, this.key, depositCents), plaintext, true, random);
@@ -117,9 +126,44 @@ export class Sealer {
 
   /** Withdraws a line, given its place or any of its entries. That also overrides earlier bids which have yet to arrive. */
   withdrawal(line: Place | Entry, random: Random = randomBytes): Entry {
-    const plaintext = new Uint8Array(PROOF_AT - BODY_AT);
-    const header = this.header({ ...this.placeOf(line), withdrawal: true, depositCents: 0n }, plaintext, random);
-    return this.sign(concatBytes(header, new Uint8Array(PROOF_AT - U_AT)), new Uint8Array(SIGNATURE_AT - PROOF_AT));
+    return this.signEmpty(
+      this.header({ ...this.placeOf(line), withdrawal: true, depositCents: 0n }, NO_MESSAGE, random),
+    );
+  }
+
+  /** Bids and withdrawals that count together or not at all. Lines that it does not name keep their values. */
+  set(
+    bids: (Place & Pick<Draft, "amountCents" | "megawatts" | "depositCents">)[],
+    withdrawals: (Place | Entry)[] = [],
+    random: Random = randomBytes,
+  ): SealedSet {
+    const values = [
+      ...bids.map((bid) => ({
+        ...this.placeOf(bid),
+        withdrawal: false,
+        depositCents: bid.depositCents,
+        message: messageOf(bid),
+      })),
+      ...withdrawals.map((line) => ({
+        ...this.placeOf(line),
+        withdrawal: true,
+        depositCents: 0n,
+        message: NO_MESSAGE,
+      })),
+    ];
+    check(values.length > 0, "a set needs a member");
+    check(new Set(values.map(lineId)).size === values.length, "a set has one value for each line");
+    check(!bids.some((bid: Draft) => bid.writeOnly), "a set's bids cannot be write-only");
+    const revision = values.reduce((highest, value) => Math.max(highest, this.nextRevision(value)), 0);
+    const salted = values.map((value) => ({ ...value, header: this.header(value, value.message, random, revision) }));
+    const tag = this.tag(salted.map(({ header }) => header));
+    const chain = new Chain();
+    const members = salted.map(({ header, withdrawal, message }, index) => {
+      stage(header, index, tag);
+      return withdrawal ? this.signEmpty(header) : this.seal(header, message, false, random, chain);
+    });
+    const header = commitHeader(this.key, revision, tag, members.length, slotsHash(members));
+    return { members, commit: this.seal(header, NO_MESSAGE, false, random, chain) };
   }
 
   /** The cents that validators will open. There are none for a withdrawal, a plain or write-only bid, or another key's. */
@@ -180,14 +224,29 @@ export class Sealer {
     return headerOf(given);
   }
 
+  private nextRevision(place: Place): number {
+    check(this.clock?.passedMs !== undefined, "lines are dated by the validators: give the sealer client.clock()");
+    const revision = Math.max(revisionAt(this.clock.passedMs()), 1 + (this.revisions.get(lineId(place)) ?? 0));
+    check(revision <= MOST_REVISION, "this line can no longer be changed");
+    return revision;
+  }
+
+  /** Salted headers cover their amounts, so two sets never share a tag. Its last bit keeps it from being zero. */
+  private tag(headers: Uint8Array[]): Hex {
+    const unsealed = new Uint8Array(headers.length * ENTRY_BYTES);
+    for (const [index, header] of headers.entries()) {
+      unsealed.set(header, index * ENTRY_BYTES);
+    }
+    const digest = this.secret("set-tag", unsealed.subarray(0, U_AT), unsealed);
+    return (BigInt(`0x${digest.slice(0, 16)}`) | 1n).toString(16).padStart(16, "0");
+  }
+
   private header(
     value: { lot: number; line: Line; mark: Hex; withdrawal: boolean; depositCents: bigint },
     plaintext: Uint8Array,
     random: Random,
+    revision = this.nextRevision(value),
   ): Uint8Array {
-    check(this.clock?.passedMs !== undefined, "lines are dated by the validators: give the sealer client.clock()");
-    const revision = Math.max(revisionAt(this.clock.passedMs()), 1 + (this.revisions.get(lineId(value)) ?? 0));
-    check(revision <= MOST_REVISION, "this line can no longer be changed");
     const header = datedHeader({ ...value, key: this.key, revision });
     // One r with two amounts would show their difference, so the salt covers the amount in case `random` repeats itself.
     header.set(hexToBytes(this.secret("entry-salt", header, random(32), plaintext).slice(0, 16)), SALT_AT);
@@ -207,9 +266,14 @@ export class Sealer {
     return hash(domain, this.#seed, this.auction, ...parts);
   }
 
-  private seal(header: Uint8Array, plaintext: Uint8Array, writeOnly: boolean, random: Random): Entry {
+  private seal(
+    header: Uint8Array,
+    plaintext: Uint8Array,
+    writeOnly: boolean,
+    random: Random,
+    links: Links | Chain = writeOnly ? this.#links.writeOnly : this.#links.readable,
+  ): Entry {
     const r = writeOnly ? scalar(random(64)) : this.randomness(header);
-    const links = writeOnly ? this.#links.writeOnly : this.#links.readable;
     const { u, k } = this.envelopes.pair(r);
     const key = this.bidKey(header, u, k);
     const body = masked(plaintext, hash("body-mask", key, u.subarray(0, 4)));
@@ -219,6 +283,10 @@ export class Sealer {
     const entry = this.sign(front, concatBytes(proof, links.next(key)));
     links.expect(entry, key);
     return entry;
+  }
+
+  private signEmpty(header: Uint8Array): Entry {
+    return this.sign(concatBytes(header, new Uint8Array(PROOF_AT - U_AT)), new Uint8Array(SIGNATURE_AT - PROOF_AT));
   }
 
   private sign(front: Uint8Array, proofAndLink: Uint8Array): Entry {

@@ -52,6 +52,7 @@ class LineVectorsTest {
             List<Further> furtherLines,
             List<Sealed> entries,
             Linked linked,
+            WholeSet set,
             List<Book> books) {}
 
     /** The time is text, since it is beyond a JavaScript number. */
@@ -77,6 +78,9 @@ class LineVectorsTest {
 
     /** The second of the entries, as it is sent once the first has a receipt for this place. */
     record Linked(LaneId lane, int place, byte[] entry) {}
+
+    /** Two steps of a curve on lot 2, and a withdrawal from lot 0. {@code salts} is what their salts draw. */
+    record WholeSet(long revision, byte[] salts, byte[] members, byte[] commit) {}
 
     /** One account's entries in rank order. The lists have positions among them, and -1 for none. */
     record Book(
@@ -143,7 +147,22 @@ class LineVectorsTest {
                         sealed(1, Line.FIRST, new Revision(Revision.LEAST), "a", Optional.of(AMOUNT), true),
                         sealed(2, further.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
                 linked(now, further.line()),
+                set(now),
                 IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList());
+    }
+
+    private WholeSet set(Revision now) {
+        List<Sealer.Value> values = List.of(
+                Sealer.Value.bid(bidder, 2, Line.FIRST, now, Entries.NO_MARK, AMOUNT, DEPOSIT)
+                        .withMegawatts(1),
+                Sealer.Value.bid(bidder, 2, Line.numbered(2), now, Entries.NO_MARK, AMOUNT, DEPOSIT)
+                        .withMegawatts(2),
+                new Sealer.Value(bidder, 0, Line.FIRST, now, Entries.NO_MARK, Optional.empty(), Money.ZERO, 0));
+        byte[] salts = new byte[32 * values.size()];
+        new Random(1).nextBytes(salts);
+        var set = sealer.sealSet(values, new Random(1));
+        return new WholeSet(
+                now.value(), salts, set.members().bytes(), set.commit().bytes());
     }
 
     private Linked linked(Revision now, Line further) {
