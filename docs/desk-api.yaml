@@ -45,7 +45,7 @@ paths:
     get:
       operationId: bids
       summary: The account's bids, wherever they were placed.
-      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/stored"}]
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/stored"}, {$ref: "#/components/parameters/earlier"}]
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
@@ -124,6 +124,7 @@ components:
     kind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     ticket: {name: ticket, in: path, required: true, schema: {type: string}}
     name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}
+    earlier: {name: earlier, in: query, description: Whether to list the amounts that the bids had before., schema: {type: boolean, default: true}}
     stored: {name: stored, in: query, description: Answer from the account's folder alone., schema: {type: boolean}}
   responses:
     UnderWay: {description: There is no answer yet., content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}}

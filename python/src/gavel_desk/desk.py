@@ -91,7 +91,7 @@ class Auction:
 
     def book(self) -> list[Bid]:
         """The bids that stand, by the word of a quorum. It raises if any of that is in doubt."""
-        answer = self._connection.get(self._path + "bids")
+        answer = self._connection.get(self._path + "bids?earlier=false")
         caveats = answer["caveats"]
         states = {bid["state"] for bid in answer["bids"]}
         self._require_held(answer["auction"])
@@ -105,7 +105,7 @@ class Auction:
 
     def statement(self) -> Statement:
         """Every bid with its state, also when `book` would raise."""
-        answer = self._connection.get(self._path + "bids")
+        answer = self._connection.get(self._path + "bids?earlier=false")
         bids = [
             ListedBid(**self._bid(bid), state=bid["state"], status=bid.get("status"), slot=bid["slot"])
             for bid in answer["bids"]

@@ -3,6 +3,7 @@ package gavel.cli.desk;
 import com.fasterxml.jackson.databind.node.TextNode;
 import gavel.client.sheet.Sheet;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Statement;
 import gavel.node.web.LoopbackServer;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
@@ -14,6 +15,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -52,10 +54,7 @@ final class DeskServer implements AutoCloseable {
                         .send(http));
         serve(router.get("/api/overview"), (http, _) -> stored(http) ? desk.storedOverview() : desk.overview());
         serve(router.post("/api/files/:kind"), (http, _) -> Form.read(kind(http), fileName(http), bytes(http)));
-        serve(
-                router.get(AUCTION + "bids"),
-                (http, progress) ->
-                        stored(http) ? desk.storedStatement(auction(http)) : desk.statement(auction(http), progress));
+        serve(router.get(AUCTION + "bids"), (http, progress) -> statement(desk, http, progress));
         serve(router.get(AUCTION + "listing"), (http, _) -> desk.listing(auction(http)));
         serve(router.get(AUCTION + "pulse"), (http, _) -> desk.pulse(auction(http)));
         serve(router.get(AUCTION + "end"), (http, _) -> desk.end(auction(http)));
@@ -83,6 +82,14 @@ final class DeskServer implements AutoCloseable {
                             http.vertx().getOrCreateContext())
                     .onSuccess(answer -> answer.send(http));
         });
+    }
+
+    /** Every book that was set adds its rows to the earlier amounts, so a program can ask to go without them. */
+    private static Statement statement(Desk desk, RoutingContext http, Progress progress) {
+        Statement all = stored(http) ? desk.storedStatement(auction(http)) : desk.statement(auction(http), progress);
+        return Boolean.parseBoolean(http.request().getParam("earlier", "true"))
+                ? all
+                : new Statement(all.auction(), all.bids(), List.of(), all.exposure(), all.caveats());
     }
 
     private static Digest auction(RoutingContext http) {
