@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a file holds besides the cells that are read. A slash stands for the end of a line. */
 class ExtrasTest {
     @ParameterizedTest
-    @ValueSource(strings = {"price", "Price (EUR)", "quantity", "MW", "Währung", "ccy", "hinta", "цена", "depsit"})
+    @ValueSource(strings = {"price", "Price (EUR)", "volume", "MW", "Währung", "ccy", "hinta", "цена", "depsit"})
     void aColumnThatIsNotReadIsRefusedUntilItIsMarkedAsTheErrorSays(String heading) {
         assertThatThrownBy(() -> read("lot;amount;" + heading + "/a;25;3,40"))
                 .hasMessageContainingAll("the column \"" + heading + '"', "as in \"# " + heading + '"');

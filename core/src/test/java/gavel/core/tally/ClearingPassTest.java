@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.ManualHost;
 import gavel.core.host.Peer;
 import gavel.core.message.TallyMessage;
+import gavel.protocol.Listing;
 import gavel.protocol.tally.CertifiedPart;
 import gavel.protocol.tally.ProvedLot;
 import gavel.wire.Digest;
@@ -68,7 +69,7 @@ class ClearingPassTest {
 
     @Test
     void aLargeDecisionTravelsInPartsAndForgedOnesAreFetchedAgain() {
-        Tallies day = new Tallies(2, 20_000, true);
+        Tallies day = new Tallies(2, Listing.MAX_LOTS_WITH_PRODUCTS, true);
         Set<Integer> numbers = new HashSet<>();
         day.forge = (from, message) -> {
             if (from.validator() <= 2 && message instanceof TallyMessage.Gives(CertifiedPart real)) {

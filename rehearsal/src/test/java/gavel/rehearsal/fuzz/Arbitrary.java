@@ -46,6 +46,7 @@ final class Arbitrary {
                 Map.entry(long.class, this::number),
                 Map.entry(Long.class, this::number),
                 Map.entry(boolean.class, dice::nextBoolean),
+                Map.entry(Boolean.class, dice::nextBoolean),
                 Map.entry(String.class, () -> dice.pick(List.of("", "\"<é\u0000😀", "a", "lot-" + dice.nextInt(99)))),
                 Map.entry(byte[].class, () -> bytes(dice.pick(List.of(0, 8, 24, 24, 32, 64)))),
                 Map.entry(Scalar.class, () -> Scalar.random(dice)),
