@@ -22,7 +22,7 @@ trap 'gavel cluster down >/dev/null; rm -r "$work"' EXIT
   done
   printf '%s\n' account,amount {warm,program,command},1000000000 >funds.csv
   gavel exchange credit funds.csv --reference funds
-  printf '%s\n' account,bids "program,$((rows * (books + 2)))" {warm,command},400000 >allowances.csv
+  printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "command,$((rows * 4))" >allowances.csv
   gavel exchange allow allowances.csv
   printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
   gavel exchange list lots.csv --name day --close +1h --collateral limit

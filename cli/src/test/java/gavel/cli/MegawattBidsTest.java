@@ -1,14 +1,26 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Market.Ran;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.BookNotSet;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +135,22 @@ class MegawattBidsTest {
                 .out();
         assertThat(table).containsPattern("(?m),b,.*,2$");
         assertThat(gives(0, "bid set " + venue.file(table)).out()).contains("2 unchanged");
+    }
+
+    @Test
+    void aBookIsNotCommittedOnceALaterOneHasBeenSet() {
+        list("limit");
+        Client client = venue.client();
+        Bids bids = new Trader(client, AccountFolder.open(desk))
+                .bids(Futures.await(client.reader().auction("day")));
+        useBareKey();
+        List<Wish> first =
+                List.of(Wish.of("hour", new Money(900), Optional.empty(), "").withQuantity(9));
+        Progress meanwhile = (_, _) -> gives(0, "bid set " + venue.file("lot,amount,quantity\nquarter,5,4"));
+        assertThatThrownBy(() -> bids.set(first, Consent.NONE, meanwhile))
+                .isInstanceOf(BookNotSet.class)
+                .hasMessageContaining("a later book");
+        assertThat(winnings()).contains("quarter").doesNotContain("hour");
     }
 
     private void list(String collateral) {

@@ -78,6 +78,7 @@ final class Weather implements SocketWatcher {
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
     private volatile boolean hasEntry;
+    private volatile boolean hasCommitted;
     private volatile Thread trader = Thread.currentThread();
     private volatile Duration ahead = Duration.ZERO;
     private Optional<Consumer<List<Held>>> holder = Optional.empty();
@@ -181,6 +182,7 @@ final class Weather implements SocketWatcher {
     <T> T with(Set<Fault> wanted, Consumer<List<Held>> held, Supplier<T> work) {
         Thread sender = Thread.currentThread();
         trader = sender;
+        hasCommitted = false;
         setHolder(Optional.of(held.andThen(_ -> sender.interrupt())));
         hasEntry = false;
         faults = wanted;
@@ -198,8 +200,11 @@ final class Weather implements SocketWatcher {
 
     /** A body can be read only once, and a member's must reach the validator. So this looks at what the trader is waiting for. */
     private boolean isCommitting() {
-        return Stream.of(trader.getStackTrace())
-                .anyMatch(frame -> frame.getMethodName().equals("sendCommit"));
+        if (Stream.of(trader.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("sendCommit"))) {
+            hasCommitted = true;
+        }
+        return hasCommitted;
     }
 
     private boolean holdsEntries() {

@@ -154,7 +154,7 @@ final class Command {
         return new Read(auction, answer, reading);
     }
 
-    private static Duration brief(OwnAuction auction) {
+    static Duration brief(OwnAuction auction) {
         return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
     }
 

@@ -22,6 +22,7 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         Optional<Entries> commit = stored.commit();
         if (commit.isPresent()) {
             sendMembers();
+            requireNoLaterBook(commit.get());
             sendCommit(commit.get());
         }
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
@@ -48,6 +49,15 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                 .toList();
         if (!lacking.isEmpty()) {
             throw notSet(lacking);
+        }
+    }
+
+    /** A later book that did not see these members overrides only some of them. */
+    private void requireNoLaterBook(Entries commit) {
+        OwnAuction auction = stored.auction();
+        var _ = Survey.await(auction.survey.start(), Command.brief(auction));
+        if (auction.look(view -> view.present().sets().hasBookAfter(commit.revision(0)))) {
+            throw new BookNotSet(true, "a later book was set while this one was on its way");
         }
     }
 

@@ -80,7 +80,13 @@ final class Dating {
         Origin origin = word.origin();
         Unread unread = origin.unread().orElseThrow();
         Revision next = Planner.above(word, new Revision(Revision.LEAST));
-        if (unread.twins() > 0 && doubles(word, unread.twins())) {
+        boolean leftOutOfABook = !word.isWithdrawal()
+                && unread.dateNs() != 0
+                && view.line(word.id).above(word).findAny().isEmpty()
+                && view.present()
+                        .sets()
+                        .hasBookAfter(Revision.at(unread.dateNs()).value());
+        if (leftOutOfABook || (unread.twins() > 0 && doubles(word, unread.twins()))) {
             return Optional.of(
                     new Draft(word.id, next, word.mark, Optional.empty(), Money.ZERO, word.reference, origin.dated()));
         }

@@ -100,7 +100,12 @@ final class Stores {
         }
 
         Word add(Fact.Sealed sealed) {
+            boolean wasComplete = words().isComplete();
             unwritten.add(words().add(sealed));
+            if (wasComplete) {
+                // A word that is dated after a read must not make its cancelled listing look unread.
+                learn(new Fact.Complete(words.count()));
+            }
             return unwritten.getLast();
         }
 

@@ -25,7 +25,7 @@ final class Verdicts {
     private static final String UNSEEN =
             "it was given while no quorum answered, and another machine's instruction overrides it";
     private static final String DOUBLED =
-            "it was given while no quorum answered, and is taken back since another machine had placed the same bid";
+            "it was given while no quorum answered, and is taken back since another machine had placed the same bid, or set a later book";
 
     private record Judged(Verdict verdict, Optional<String> why) {
         Judged(Verdict verdict, String why) {

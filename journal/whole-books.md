@@ -1,0 +1,47 @@
+# Whole books in the trader's library
+
+## The problem
+
+A set's members are entries on lines, but count only with their commit. Lists, repeats, resends and `bid again` all go by a line's last word, and each could have
+taken part of a book for bids.
+
+## When a member is a word
+
+| option | verdict |
+| --- | --- |
+| at once, as an unconfirmed word | an abandoned member stays its line's last word for good, and a postponement would carry half a book |
+| at once in its own folder, which stores the commit and resumes after a crash | a backup could commit a book that was given up hours ago, and two folders would list different things |
+| **once validators show or receipt its commit** | one rule for every folder, in `Sets`. Nothing that reads lines has to know of books |
+
+Only the last was built. The commit is not stored before it is sent, so a call that gives up can say for certain that the bids are as they were. The price is that no desk
+finishes a book after an outage. Members' receipts are not kept, since the commit's proves them.
+
+## What failed
+
+- **Sending only the rows that differ.** An unchanged row then lost to an earlier change that no read showed yet. Every row is now sealed again, so a small edit costs a whole book's entries.
+- **Numbering a curve from 1 each time** would cost every step its rank when one is inserted. Rows keep the line of an equal bid. They must also keep their reference's, or a withdrawal without a read misses.
+- **Calling a book "not set" when a cancellation refused its commit.** The commit can be on disks, and `bid again` then places that book. It is unconfirmed.
+- **Hashed lines for all steps of a curve.** A withdrawal from the lot could not stop the first step on its way. That one takes line 1.
+- **Committing without a read.** A book that was held up stood in part beside a later one. A brief read now precedes the commit. A commit that is itself held up is safe, since the later book sees its members.
+
+A book still cannot clear a line that it has never seen. That needs an entry which withdraws all of an account's earlier lines, in the tally too.
+
+## Speed
+
+`benchmarks/book-speed.sh` sets books of 10,000 rows. These runs had three cores for four validators and the client, on a machine with a load of 50 to 100. They show a trend,
+and say nothing about the targets of 0.5 s and 1.5 s. They precede the read before the commit.
+
+| | seconds |
+| --- | --- |
+| a program's first book | 5.2 |
+| its ninth to twelfth | 1.3 to 1.6 |
+| the command line with the quick compiler only, under a profiler, at a load of 50 | 6.1 to 7.1 |
+| the same with the optimising compiler, at a load of 100 | 7.1 to 7.8 |
+
+Sealing is most of the client's work: about 0.5 s of processor time a book in a program, and 5 s in a command with the quick compiler. Half of the latter is `Math.multiplyHigh`, which that compiler does
+not inline. So `bid set` gets the same compiler as `bid send`, though the gain could not be seen under this load.
+
+The thirteenth book was refused for lack of room, though its account's allowance covered twenty. The cause was not found.
+
+A program no longer sorts each line's past for each look, or all its slots for each read. Those two changes were not timed singly. A command still loads its whole outbox, which took 1.5 s
+for 15 books. Ending that needs a stored index of each line's last word.
