@@ -15,6 +15,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Less work for each bid](less-work-for-each-bid.md) | 14 members and 7 witnesses do a chunk's work, and the rest take their signed word |
 | [A faster, simpler opening](faster-opening.md) | idle cores work ahead, and one rule decides who takes over a chunk |
 | [Share work in spare time](spare-time.md) | what a bid costs, why niceness does not protect receipts, and balancing the end |
+| [Key links](key-links.md) | a bid carries an earlier one's key, so that few need shares |
 | [Proving a blind](proved-blinds.md) | the log takes a blind only with a cut-and-choose proof |
 | [The curve kernel](curve-kernel.md) | our own arithmetic on the Vector API, in place of libsodium |
 | [Five limbs](wide-limbs.md) | on 512-bit vectors each column of a product is summed twice, in doubles and in longs |
@@ -28,8 +29,9 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |
 | [Lines](lines.md) | a bid is a line, and one function says what stands |
 | [The book of lines](book-of-lines.md) | how validators count deposits and room, and what becomes of an auction left open |
-| [The next entry](entry-layout.md) | a plan for one layout with a quantity, sets and links |
-| [Clearing](clearing.md) | divisible lots and credit limits, as pure functions |
+| [The entry's layout](entry-layout.md) | one layout serves a quantity, sets and links |
+| [Clearing](clearing.md) | divisible lots in two passes, credit limits and sets |
+| [Withdrawn lots](withdrawn-lots.md) | the exchange takes lots out, with the deadline of a bar |
 | [Bars](bars.md) | a suspension or a revocation reaches open auctions |
 | [Names and repeats](names-and-repeats.md) | a command's words name one listing |
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |
@@ -44,6 +46,8 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Layers, timers and metrics in the core](core-layers.md) | packages that depend one way, one table of timers, and a meter that changes no replay |
 | [The store](store.md) | RocksDB with blob files, behind one writer |
 | [The write-ahead log](write-ahead-log.md) | a ring file of our own replaces RocksDB's log |
+| [Flat storage](flat-storage.md) | a rush's batches are written once, and leave the heap |
+| [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
 | [The transport](transport.md) | Netty, with two links to each peer and an inbox for each validator |
 | [Frames](frames.md) | the Java client's requests leave HTTP, and what a bid and a connection cost |
@@ -61,6 +65,10 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Quick interfaces for traders](trader-speed.md) | threads share writes and questions, and one call changes many bids |
 | [The trader on lines](trader-on-lines.md) | the folder is keys, an outbox and a cache |
 | [Reading lines](reading-lines.md) | one read gives an account its entries and the time |
+| [Dating](dating.md) | an instruction without a read gets its date from a later one |
+| [A clean slate](clean-slate.md) | a postponement that changes a key or drops a lot voids its bids |
+| [Whole books](whole-books.md) | a book restates every row, and only its own call commits it |
+| [Python over the desk](python-over-the-desk.md) | a small package, with the sealing left to the Java process |
 | [A trader's histories](histories.md) | transcripts that are played from three kinds of folder, and a name for each slip |
 | [Unread columns](unread-columns.md) | a column that is not read must be marked, and no title is guessed at |
 | [The desk on lines](desk-on-lines.md) | one way for every instruction, beside a script too |
