@@ -37,11 +37,13 @@ and say nothing about the targets of 0.5 s and 1.5 s. They precede the read befo
 | its ninth to twelfth | 1.3 to 1.6 |
 | the command line with the quick compiler only, under a profiler, at a load of 50 | 6.1 to 7.1 |
 | the same with the optimising compiler, at a load of 100 | 7.1 to 7.8 |
+| 10 rows, from a warm program and from the command line | 0.12 to 0.22, and 1.1 to 1.3 |
+| 100,000 rows, from a program and from the command line | 7.8 and 13, and 19 and 29 |
 
 Sealing is most of the client's work: about 0.5 s of processor time a book in a program, and 5 s in a command with the quick compiler. Half of the latter is `Math.multiplyHigh`, which that compiler does
 not inline. So `bid set` gets the same compiler as `bid send`, though the gain could not be seen under this load.
 
-The thirteenth book was refused for lack of room, though its account's allowance covered twenty. The cause was not found.
+The thirteenth book was refused for lack of room, probably because the allowances together were more than the small local validators could keep.
 
 A program no longer sorts each line's past for each look, or all its slots for each read. Those two changes were not timed singly. A command still loads its whole outbox, which took 1.5 s
 for 15 books. Ending that needs a stored index of each line's last word.
