@@ -313,7 +313,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
             bug("a badly signed link that counts", LINK_MISJUDGED, 44, 76)
                     .in("protocol.opening.HeadTable", "&& checked.wellSigned().get(index)", ""),
-            bug("the link that came first decides", MISLED, 3, 29)
+            bug("the link that came first decides", MISLED, 26, 31)
                     .in("protocol.opening.HeadTable", "rival == NONE || rows.isBefore(row, rival)", "rival == NONE"),
             bug("a link that is lost if it comes before its target", MISLED, 21, 22)
                     .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
