@@ -25,6 +25,9 @@ link is still sent as its amount, in 4 bytes rather than 16.
 **A row has no evidence of its link.** That would mean storing 24 bytes for every bid, and a refill would have to follow all links again. Shares and a row can differ only if the bidder made a
 false link or proof, and the export settles that.
 
+**`bad_proof` is no final refusal any more.** Nobody checks a linked bid's proof after its lane's owner, so a liar and the bidder together can make one count. Checking every proof at seven
+validators would keep the old promise, and would give back about a sixth of the opening's old cost.
+
 **The brakes and hedges of the opening stayed.** A day without links must be no slower than before, and needs them all.
 
 ## When to make shares
@@ -58,7 +61,14 @@ at 8 s before the close. On a later commit, one run of each gave:
 | waiting seven eighths | 2,638 | 3.2 | 1,083 | 0 |
 | waiting half, with 8 generator loops in place of 3 | 2,614 | 2.8 | 378 | 0 |
 
-The first of these had a busier host. We took the half.
+The first of these had a busier host. We took the half, and three runs of that with the usual 3 loops did not bear the gain out:
+
+| | CPU per bid, µs | results, s | rush wait, ms | missed |
+| --- | --- | --- | --- | --- |
+| waiting half | 2,767; 2,720; 2,616 | 4.8; 4.2; 3.9 | 1,378; 821; 949 | 150; 238; 1,393 |
+
+Their host was busy too, their commit had new ticks and storage, and no run without links stood beside them. So the longer rush wait is not explained. One suspect is the generator, whose
+loops now sign each bid as they send it. Another is that with links the cores are no longer full, so that the brake lets share work run in the last seconds.
 
 ## What is left
 

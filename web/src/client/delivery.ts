@@ -13,7 +13,6 @@ const FINAL: Reason[] = [
   "lot_withdrawn",
   "wrong_shard",
   "bad_signature",
-  "bad_proof",
   "closed",
   "cancelled",
   "outdated_entry",

@@ -158,6 +158,17 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     @Test
+    void aBadProofIsNoFinalRefusalSinceALinkCouldStillOpenTheBid() {
+        servers.script = asked -> refuse(asked, Reason.BAD_PROOF);
+        Sealer sealer = new Sealer(servers.cluster, AUCTION);
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Entries bid =
+                sealer.bids(List.of(new Sealer.Draft(bidder, 0, new Money(5), new Money(9), Optional.empty())), random);
+        assertThat(send(sealer.sign(brokenAt(bid, Entries.PROOF_AT).bytes(), List.of(bidder)), LATER))
+                .containsExactly(new Fate.Unknown(Reason.BAD_PROOF));
+    }
+
+    @Test
     void aFastClockAndTheMostLiarsDoNotStopABid() {
         servers.script = asked -> {
             if (asked.turn() < LIARS) {

@@ -126,6 +126,7 @@ final class Refusals {
     private static Optional<Reason> inDoubt(Answers.Answer answer) {
         return answer instanceof Answers.Refused(Reason reason, int _)
                         && !reason.isFinal()
+                        && reason != Reason.BAD_PROOF
                         && !reason.isAboutValidator()
                 ? Optional.of(reason)
                 : Optional.empty();

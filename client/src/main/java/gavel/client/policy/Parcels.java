@@ -110,12 +110,14 @@ final class Parcels {
         return found;
     }
 
-    /** Refuses those that are flawed, and then says whether any was sound. */
+    /** Gives up those that are flawed, and then says whether any was sound. */
     void examine(List<Parcel> suspects, Consumer<Boolean> then) {
         errands.examine(new Entries(Parcel.bytes(suspects)), flaws -> {
             for (int i = 0; i < suspects.size(); i++) {
                 Parcel parcel = suspects.get(i);
-                flaws.get(i).ifPresent(flaw -> parcel.fate().complete(new Fate.Refused(flaw)));
+                flaws.get(i)
+                        .ifPresent(flaw -> parcel.fate()
+                                .complete(flaw.isFinal() ? new Fate.Refused(flaw) : new Fate.Unknown(flaw)));
             }
             then.accept(flaws.contains(Optional.empty()));
         });

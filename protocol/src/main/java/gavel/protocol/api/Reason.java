@@ -17,7 +17,7 @@ public enum Reason {
     NOT_READY("this validator is still catching up"),
     /** No validator gives it now. It keeps its place because reasons are sent and stored by number. */
     OVERTAKEN("another client has changed the bid since this change was given"),
-    OUTDATED_ENTRY("affirmations and changes without a date are no longer taken, so upgrade the program that made it"),
+    OUTDATED_ENTRY("the entry has the layout of a release before 4.0.0, so upgrade the program that made it"),
     OLD_AUCTION("a release before 4.0.0 listed this auction, so it closes with the entries that it has"),
     KEY_REVOKED("the exchange has revoked this key, so none of its entries count in this auction"),
     ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction"),
@@ -41,7 +41,7 @@ public enum Reason {
 
     /**
      * Whether the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited,
-     * and a copy that was kept may be taken then.
+     * and a copy that was kept may be taken then. A bad proof stops no link from opening a copy that a liar has taken.
      */
     public boolean isFinal() {
         return switch (this) {
@@ -49,7 +49,6 @@ public enum Reason {
                     LOT_WITHDRAWN,
                     WRONG_SHARD,
                     BAD_SIGNATURE,
-                    BAD_PROOF,
                     CLOSED,
                     CANCELLED,
                     OUTDATED_ENTRY,
@@ -57,6 +56,7 @@ public enum Reason {
                     KEY_REVOKED,
                     ACCOUNT_SUSPENDED -> true;
             case UNKNOWN_AUCTION,
+                    BAD_PROOF,
                     UNKNOWN_ACCOUNT,
                     INSUFFICIENT_FUNDS,
                     TOO_MANY_BIDS,
