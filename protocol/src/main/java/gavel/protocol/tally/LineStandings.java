@@ -19,7 +19,7 @@ final class LineStandings extends Standings {
     LineStandings(Register cut, Auction auction, int shard) {
         super(cut, auction, shard);
         this.lines = cut.lines();
-        BitSet incomplete = cut.sets().close();
+        BitSet incomplete = cut.sets().close(this::hasAccount);
         lines.putInOrder(incomplete);
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()

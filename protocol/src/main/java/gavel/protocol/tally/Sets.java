@@ -8,6 +8,7 @@ import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -96,12 +97,18 @@ final class Sets {
         changedSets.clear();
     }
 
-    /** Call it after the last slot. Returns the members that are in no complete set. */
-    BitSet close() {
+    /**
+     * Call it after the last slot. Returns the members that are in no complete set.
+     *
+     * @param hasAccount by a key's number. What any other key signs is not well signed, so it completes no set
+     */
+    BitSet close(IntPredicate hasAccount) {
         for (int set = 0; set < sets.size(); set++) {
-            // The cut's stamps can change which of several commits is the earliest.
-            if (sets.get(set, CHECKED) != sets.get(set, LAST_MEMBER_AND_COMMIT)
+            if (!hasAccount.test((int) sets.slot(set).w0())) {
+                setComplete(set, new int[0]);
+            } else if (sets.get(set, CHECKED) != sets.get(set, LAST_MEMBER_AND_COMMIT)
                     || commits(set).count() > 1) {
+                // The cut's stamps can change which of several commits is the earliest.
                 check(set);
             }
         }
@@ -153,14 +160,18 @@ final class Sets {
     private void check(int set) {
         sets.set(set, CHECKED, sets.get(set, LAST_MEMBER_AND_COMMIT));
         earliestCommit(set).ifPresent(commit -> {
-            int[] candidates = members(set).toArray();
             int[] complete = commit(commit)
-                    .members(candidates, this::index, register::slot)
+                    .members(members(set).toArray(), this::index, register::slot)
                     .orElse(new int[0]);
-            Arrays.stream(candidates).forEach(inCompleteSets::clear);
-            Arrays.stream(complete).forEach(inCompleteSets::set);
-            sets.set(set, MEMBERS_AND_FIRST, pair(candidates.length, complete.length == 0 ? 0 : complete[0] + 1));
+            setComplete(set, complete);
         });
+    }
+
+    private void setComplete(int set, int[] complete) {
+        members(set).forEach(inCompleteSets::clear);
+        Arrays.stream(complete).forEach(inCompleteSets::set);
+        int count = high(sets.get(set, MEMBERS_AND_FIRST));
+        sets.set(set, MEMBERS_AND_FIRST, pair(count, complete.length == 0 ? 0 : complete[0] + 1));
     }
 
     private OptionalInt earliestCommit(int set) {

@@ -87,7 +87,11 @@ public abstract class Standings {
 
     /** The numbers of the keys that belong to this shard's accounts. */
     protected final IntStream accountKeys() {
-        return IntStream.range(0, accountsByKey.length).filter(key -> accountsByKey[key] != NOBODY);
+        return IntStream.range(0, accountsByKey.length).filter(this::hasAccount);
+    }
+
+    protected final boolean hasAccount(int key) {
+        return accountsByKey[key] != NOBODY;
     }
 
     /** Of the account with one of the {@link #accountKeys}. */

@@ -57,7 +57,7 @@ class RegisterSizeTest {
                                 false,
                                 true,
                                 MadeUpDay.slot(random))));
-        register.lines().putInOrder(register.sets().close());
+        register.lines().putInOrder(register.sets().close(_ -> true));
         assertThat(register.lines().overridden()).hasSize(ENTRIES / 2);
         assertThat(objectsIn(register)).isLessThan(ENTRIES / 10);
     }

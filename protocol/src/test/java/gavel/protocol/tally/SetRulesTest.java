@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 class SetRulesTest {
 
     private static final long TAG = 7;
+    private static final int STRANGER = 2;
 
     /** @param index a commit's count */
     private record Sent(Entry entry, long tag, int index, Optional<Digest> commits) {
@@ -66,6 +67,15 @@ class SetRulesTest {
         assertThat(statuses(morning, first, second, commit.forged())).containsExactly(WON, INCOMPLETE, INCOMPLETE);
         assertThat(statuses(morning, first, second, commit.forged(), commit)).containsExactly(WITHDRAWN, WON, LOST);
         assertThat(rows(morning, first).getLast().amount()).isEmpty();
+    }
+
+    @Test
+    void aKeyOfNoAccountCompletesNoSet() {
+        Sent member = new Sent(single(STRANGER, 1, 1, 50).entry, TAG, 0, Optional.empty());
+        Sent itsCommit = commit(member);
+        assertThat(statuses(member, itsCommit)).containsExactly(BAD_SIGNATURE);
+        assertThat(rows(member, itsCommit)).isEqualTo(rows(member));
+        assertThat(reveal(List.of(member, itsCommit)).leafOf(itsCommit.entry.slot())).isEmpty();
     }
 
     @Test
@@ -179,7 +189,7 @@ class SetRulesTest {
     private Sent commit(Sent... members) {
         Commit made =
                 Commit.of(Stream.of(members).map(member -> member.entry.slot()).toList());
-        return new Sent(single(0, 1, 1, 0).entry, members[0].tag, made.count(), Optional.of(made.slots()));
+        return new Sent(single(members[0].entry.account(), 1, 1, 0).entry, members[0].tag, made.count(), Optional.of(made.slots()));
     }
 
     private List<Status> statuses(Sent... inRankOrder) {
