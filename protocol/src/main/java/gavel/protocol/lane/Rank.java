@@ -24,6 +24,13 @@ public record Rank(
             .thenComparingInt(Rank::index)
             .thenComparingInt(rank -> rank.member.orElse(-1));
 
+    public Rank {
+        // Its first byte could be the mark of a member.
+        if (index < 0) {
+            throw new IllegalArgumentException("no batch has an entry at index " + index);
+        }
+    }
+
     public Rank(long stampNs, int shard, LaneId lane, int batch, int index) {
         this(stampNs, shard, lane, batch, Optional.empty(), index);
     }

@@ -7,6 +7,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.market.Product;
 import gavel.rehearsal.lies.Records;
 import gavel.rehearsal.sim.cast.Bid;
 import gavel.rehearsal.sim.cast.Keys;
@@ -17,6 +18,7 @@ import gavel.wire.Fixed;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +31,10 @@ import java.util.stream.Stream;
 final class Arbitrary {
     static final Cluster CLUSTER = Keys.of(new Size(4, 3, 2)).cluster();
 
-    private static final int ATTEMPTS = 2000;
+    private static final int ATTEMPTS = 20_000;
+
+    /** Inner records have attempts of their own. Were they made afresh each time, the attempts would multiply by level. */
+    private static final int ATTEMPTS_WITH_THE_SAME_RECORDS = 20;
 
     private final Dice dice;
     private final Map<Class<?>, Supplier<Object>> special;
@@ -48,12 +53,13 @@ final class Arbitrary {
                 Map.entry(boolean.class, dice::nextBoolean),
                 Map.entry(Boolean.class, dice::nextBoolean),
                 Map.entry(String.class, () -> dice.pick(List.of("", "\"<é\u0000😀", "a", "lot-" + dice.nextInt(99)))),
-                Map.entry(byte[].class, () -> bytes(dice.pick(List.of(0, 8, 24, 24, 32, 64)))),
+                Map.entry(byte[].class, () -> bytes(dice.pick(List.of(0, 8, 9, 24, 24, 27, 32, 64)))),
                 Map.entry(Scalar.class, () -> Scalar.random(dice)),
                 Map.entry(ThresholdKey.class, CLUSTER::key),
                 Map.entry(
                         SealedScalar.class,
                         () -> SealedScalar.seal(CLUSTER.key(), CLUSTER.id(), Scalar.random(dice), dice)),
+                Map.entry(Product.class, () -> new Product(perhaps(dice.between(1, Product.MAX_MW)), dice.between(1, 60), perhaps("2027-03-01T00:00:00+01:00"), perhaps("FR>DE"), perhaps("10YFR-RTE------C"))),
                 Map.entry(Roster.class, CLUSTER::roster),
                 Map.entry(Instruction.RosterV1.class, () -> {
                     Roster roster = CLUSTER.roster();
@@ -88,10 +94,15 @@ final class Arbitrary {
     }
 
     private Object record(Class<?> type) {
-        for (int attempt = 1; ; attempt++) {
-            Object[] values = Arrays.stream(type.getRecordComponents())
-                    .map(component -> of(component.getGenericType()))
-                    .toArray();
+        RecordComponent[] components = type.getRecordComponents();
+        Object[] values = new Object[components.length];
+        for (int attempt = 0; ; attempt++) {
+            for (int i = 0; i < values.length; i++) {
+                Type part = components[i].getGenericType();
+                if (attempt % ATTEMPTS_WITH_THE_SAME_RECORDS == 0 || !holdsRecords(part)) {
+                    values[i] = of(part);
+                }
+            }
             try {
                 return Records.create(type, values);
             } catch (MalformedException refused) {
@@ -102,8 +113,18 @@ final class Arbitrary {
         }
     }
 
+    private static boolean holdsRecords(Type type) {
+        return type instanceof Class<?> plain
+                ? plain.isRecord() || plain.isSealed()
+                : holdsRecords(((ParameterizedType) type).getActualTypeArguments()[0]);
+    }
+
+    private <T> Optional<T> perhaps(T value) {
+        return dice.nextBoolean() ? Optional.of(value) : Optional.empty();
+    }
+
     private long number() {
-        return dice.chance(0.8) ? dice.between(0, 4) : dice.pick(List.of(-1L, dice.nextLong(), Long.MAX_VALUE));
+        return dice.chance(0.8) ? dice.between(0, 5) : dice.pick(List.of(-1L, dice.nextLong(), Long.MAX_VALUE));
     }
 
     private byte[] bytes(int count) {
