@@ -75,7 +75,8 @@ class SetRulesTest {
         Sent itsCommit = commit(member);
         assertThat(statuses(member, itsCommit)).containsExactly(BAD_SIGNATURE);
         assertThat(rows(member, itsCommit)).isEqualTo(rows(member));
-        assertThat(reveal(List.of(member, itsCommit)).leafOf(itsCommit.entry.slot())).isEmpty();
+        assertThat(reveal(List.of(member, itsCommit)).leafOf(itsCommit.entry.slot()))
+                .isEmpty();
     }
 
     @Test
@@ -189,7 +190,11 @@ class SetRulesTest {
     private Sent commit(Sent... members) {
         Commit made =
                 Commit.of(Stream.of(members).map(member -> member.entry.slot()).toList());
-        return new Sent(single(members[0].entry.account(), 1, 1, 0).entry, members[0].tag, made.count(), Optional.of(made.slots()));
+        return new Sent(
+                single(members[0].entry.account(), 1, 1, 0).entry,
+                members[0].tag,
+                made.count(),
+                Optional.of(made.slots()));
     }
 
     private List<Status> statuses(Sent... inRankOrder) {

@@ -59,7 +59,14 @@ final class Arbitrary {
                 Map.entry(
                         SealedScalar.class,
                         () -> SealedScalar.seal(CLUSTER.key(), CLUSTER.id(), Scalar.random(dice), dice)),
-                Map.entry(Product.class, () -> new Product(perhaps(dice.between(1, Product.MAX_MW)), dice.between(1, 60), perhaps("2027-03-01T00:00:00+01:00"), perhaps("FR>DE"), perhaps("10YFR-RTE------C"))),
+                Map.entry(
+                        Product.class,
+                        () -> new Product(
+                                perhaps(dice.between(1, Product.MAX_MW)),
+                                dice.between(1, 60),
+                                perhaps("2027-03-01T00:00:00+01:00"),
+                                perhaps("FR>DE"),
+                                perhaps("10YFR-RTE------C"))),
                 Map.entry(Roster.class, CLUSTER::roster),
                 Map.entry(Instruction.RosterV1.class, () -> {
                     Roster roster = CLUSTER.roster();

@@ -54,7 +54,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
     private static final String LINK_MISJUDGED = "(" + ALL_OPEN_OR_NONE + "|" + RESULTS_MATCH_THE_MODEL + ")";
 
     static final List<PlantedBug> ALL = List.of(
-            bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 1, 3)
+            bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 4)
                     .in(
                             "core.lane.Voter",
                             "batches.add(next.get().id());",
@@ -87,9 +87,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote after the seal, once the clock is set back",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
-                            54,
-                            29,
-                            4)
+                            41)
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
             bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
@@ -106,7 +104,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 46, 54, 197, 281, 348, 353, 78, 109)
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 16)
                     .on("fork")
                     .in(
                             "core.lane.Lane",
@@ -134,7 +132,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("core.lane.Voter", "|| !lane.backs(claim)", ""),
             bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS, 4, 1, 6)
                     .in("core.lane.Voter", "aimNs < wallNs && aimNs <=", "aimNs < closeNs && aimNs <="),
-            bug("a vote clock that follows the latest vote", STAMPS_FOLLOW_HONEST_CLOCKS, 5, 3)
+            bug("a vote clock that follows the latest vote", STAMPS_FOLLOW_HONEST_CLOCKS, 8)
                     .in(
                             "core.lane.VoteCollector",
                             "Certificate.stampNs(cluster, timesNs)",
@@ -155,15 +153,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.VoteCollector",
                             "public boolean hasNews() {",
                             "public void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } public boolean hasNews() {"),
-            bug(
-                            "a record that nobody checks",
-                            REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
-                            32,
-                            117,
-                            161,
-                            77,
-                            199,
-                            54)
+            bug("a record that nobody checks", REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote", 46)
                     .on("fork")
                     .in(
                             "core.lane.Voter",
@@ -176,17 +166,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Voter",
                             "replica.claim(claim);",
                             "if (!of(lane).records.reaches(claim)) { replica.claim(claim); }"),
-            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 8, 6, 27, 32)
+            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 16)
                     .in(
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
-            bug(
-                            "a batch firm once the next is certified",
-                            NOTHING_THROWS + ": .* leaves out a firm batch",
-                            95,
-                            415,
-                            154)
+            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 17)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -211,7 +196,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),
-            bug("votes and acks that name no other boot", LOST_OR_FORKED, 59, 2772, 885)
+            bug("votes and acks that name no other boot", LOST_OR_FORKED, 1264)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Voter",
@@ -232,7 +217,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.repair.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 356, 634, 523)
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 78)
                     .on("fork.*amnesia")
                     .in(
                             "core.repair.Inheritance",
@@ -247,17 +232,17 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
                     .on("fork.*amnesia")
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
-            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 21, 32, 34)
+            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 22)
                     .in("core.repair.Inheritance", "if (left < 0) {", "if (false) {"),
-            bug("all certificates in one message", MESSAGES_STAY_SMALL, 41, 32, 35)
+            bug("all certificates in one message", MESSAGES_STAY_SMALL, 67)
                     .in(
                             "core.repair.CertificateServer",
                             "Gatherers.windowFixed(most())",
                             "Gatherers.windowFixed(9999)"),
-            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 16, 301, 117)
+            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 521)
                     .on("fork.*amnesia")
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
-            bug("one lost disk too many", LOST_OR_FORKED, 634, 1144, 523)
+            bug("one lost disk too many", LOST_OR_FORKED, 567)
                     .on("fork.*amnesia")
                     .in(
                             "rehearsal.sim.Fleet",
@@ -273,7 +258,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16, 51)
                     .on("liars \\{")
                     .in("core.receipt.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
-            bug("no lock in the log", ONE_LOG, 42, 16, 44)
+            bug("no lock in the log", ONE_LOG, 53)
                     .in("core.log.Agreement", "if (proofs.lock().isPresent()) {", "if (false) {")
                     .in("core.log.Agreement", "&& proofs.lock().isEmpty()", "")
                     .in(
@@ -287,19 +272,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
-                            82,
-                            75,
-                            35)
+                            19)
                     .on("SKEW")
                     .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),
             bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 2, 16)
                     .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
-            bug(
-                            "a share for another auction's bid",
-                            ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of",
-                            1,
-                            4,
-                            17)
+            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 19)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
             bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1, 3)
                     .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
@@ -309,13 +287,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             1,
                             3)
                     .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
-            bug("a link that counts to another key's bid", LINK_MISJUDGED, 6, 23)
+            bug("a link that counts to another key's bid", LINK_MISJUDGED, 6)
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
-            bug("a badly signed link that counts", LINK_MISJUDGED, 44, 76)
+            bug("a badly signed link that counts", LINK_MISJUDGED, 44)
                     .in("protocol.opening.HeadTable", "&& checked.wellSigned().get(index)", ""),
             bug("the link that came first decides", MISLED, 26, 31)
                     .in("protocol.opening.HeadTable", "rival == NONE || rows.isBefore(row, rival)", "rival == NONE"),
-            bug("a link that is lost if it comes before its target", MISLED, 21, 22)
+            bug("a link that is lost if it comes before its target", MISLED, 13)
                     .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
             bug("a hold that misses heads", ALL_OPEN_OR_NONE, 1, 3)
                     .in("core.opening.Attempt", "parts.heads().needless(state.id)", "new Places(new byte[] {-1, -1})")
@@ -326,7 +304,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 157, 142, 163)
+            bug("a word past a bad signature", FORGERY_COUNTS, 81)
                     .on("WORTH_VOUCHING")
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
             bug("one witness too few", MISLED, 53, 119)
@@ -346,7 +324,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT, 1, 6, 7)
                     .on("POWER_CUT")
                     .in("core.close.Closing", "if (wasOpen) {", "if (true) {"),
-            bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 4, 22)
+            bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 17)
                     .in(
                             "core.close.Closing",
                             "reported = lanes.tips().report();",
@@ -404,7 +382,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
                     .in("protocol.tally.LineStandings", "putInOrder(incomplete)", "putInOrder(new BitSet())"),
-            bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL, 2)
+            bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL, 17)
                     .on("megawatts")
                     .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),
             bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL, 2)
@@ -413,11 +391,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 26)
                     .on("megawatts")
                     .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
-            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 29)
+            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 115)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
-            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 7)
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 16)
                     .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
-            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 3)
+            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 32)
                     .on("liars \\{")
                     .in("core.lane.TickInbox", "entries.isAdmissible()", "true"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
@@ -434,12 +412,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "status(key) != KeyStatus.ADMITTED",
                             "status(key) == KeyStatus.REVOKED"),
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 4)
-                    .in("protocol.ledger.Barring", "&& issuedNs < closeNs", ""),
-            bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 1)
-                    .in(
-                            "protocol.ledger.Barring",
-                            "auctions.hasCutOne(other -> other == closeNs)",
-                            "auction.hasCuts()"));
+                    .in("protocol.ledger.Auctions", "&& issuedNs < closeNs", ""),
+            bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 22)
+                    .in("protocol.ledger.Auctions", "!hasCutOne(other -> other == closeNs)", "!auction.hasCuts()"));
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */
     IntStream candidates() {
