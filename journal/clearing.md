@@ -43,7 +43,7 @@ Lots are independent, so the first divides by the cores.
 in one pass. Sending them through two more would only make the standard day slower.
 
 **What the passes cost.** A close crosses between shards five times where it crossed once, and each lost fetch is repeated after 3 s. With three shards, a bare quorum in each and 40% of
-all messages lost, a settlement took 55 to 118 s, against 13 to 17 s for whole lots. After a restart of a whole shard at any step, both took at most 3.1 s. A liar that offers a value and does
+all messages lost, a settlement took 33 to 49 s, against 13 to 27 s for whole lots. (We first measured up to 118 s, because the test never told a process that its own shard was alive, so it fetched only from the other shard.) After a restart of a whole shard at any step, both took at most 3.1 s. A liar that offers a value and does
 not give it costs up to a second at each crossing.
 
 **The real day again,** on four validators in two shards (`PublishedDayTest`): all 24 prices and 1,921 awards are as published, and the audit passes.

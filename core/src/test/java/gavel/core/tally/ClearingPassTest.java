@@ -33,7 +33,7 @@ class ClearingPassTest {
         IntStream.range(0, 3).forEach(shard -> day.running.remove(new Peer(shard + 1, shard)));
         day.loss = 0.4;
         // Each lost fetch costs 3 s, and the passes cross between shards four times more than a tally does.
-        day.runMs(150_000);
+        day.runMs(60_000);
         assertSettles(day);
     }
 

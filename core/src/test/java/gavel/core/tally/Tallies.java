@@ -59,6 +59,7 @@ final class Tallies {
     /** One boot of one process. */
     final class Member {
         final ManualHost host;
+        final Self self;
         final Results results;
         final ResultCopier copier;
         final OtherShards otherShards;
@@ -71,7 +72,7 @@ final class Tallies {
 
         Member(Peer peer, ManualHost host) {
             this.host = host;
-            Self self = new Self(cluster, peer, keys.identity(peer.validator()), host);
+            self = new Self(cluster, peer, keys.identity(peer.validator()), host);
             self.activate();
             results = new Results(self);
             copier = new ResultCopier(self, results);
@@ -219,6 +220,10 @@ final class Tallies {
                 .isTrue();
         Member process = running.get(to);
         if (process != null && random.nextDouble() >= loss) {
+            // As a validator does. A process that took its shard for silent would fetch nothing from it.
+            if (from.shard() == to.shard()) {
+                process.self.liveness().heard(from.validator());
+            }
             switch (Wire.decode(Message.class, Wire.encode(Message.class, forge.apply(from, sent)))) {
                 case TallyMessage message -> process.tallying.onMessage(from, message);
                 case SlotsMessage message -> process.otherShards.onMessage(from, message);
