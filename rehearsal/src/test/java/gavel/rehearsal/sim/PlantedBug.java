@@ -372,7 +372,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
             bug("half a set that counts", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
-                    .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(candidates)"),
+                    .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(members(set).toArray())"),
             bug("a set that counts without its commit", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
                     .in(
