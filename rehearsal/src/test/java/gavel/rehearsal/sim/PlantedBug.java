@@ -77,7 +77,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.bidding.Ticks",
                             "self.store().afterSync(() -> onSynced(number, startNs));",
                             "self.host().after(Duration.ZERO, () -> send(number)); self.store().afterSync(() -> {});"),
-            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 6, 4)
+            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 3)
                     .in("core.bidding.Ticks", "if (replica.isCut() && self.active()) {", """
                             if (!replica.isCut() && self.active() && voter.decide(self.host().wallNs())) {
                                 self.broadcast(new LaneMessage.Tick(
@@ -87,7 +87,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a vote after the seal, once the clock is set back",
                             "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
-                            41)
+                            16)
                     .on("SET_BACK")
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
             bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
@@ -104,7 +104,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 16)
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 46)
                     .on("fork")
                     .in(
                             "core.lane.Lane",
@@ -171,7 +171,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
-            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 17)
+            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 3)
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -217,7 +217,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.repair.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 78)
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 1416)
                     .on("fork.*amnesia")
                     .in(
                             "core.repair.Inheritance",
@@ -229,12 +229,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS, 1101, 1983)
                     .on("false_claims.*amnesia")
                     .in("core.repair.Inheritance", "Math.min(memory.ackedNs(), latestAimNs)", "memory.ackedNs()"),
-            bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 885, 46)
+            bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 602)
                     .on("fork.*amnesia")
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
             bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 22)
                     .in("core.repair.Inheritance", "if (left < 0) {", "if (false) {"),
-            bug("all certificates in one message", MESSAGES_STAY_SMALL, 67)
+            bug("all certificates in one message", MESSAGES_STAY_SMALL, 22)
                     .in(
                             "core.repair.CertificateServer",
                             "Gatherers.windowFixed(most())",
@@ -255,7 +255,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS, 75, 102)
                     .on("false_claims")
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),
-            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 24, 16, 51)
+            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 22)
                     .on("liars \\{")
                     .in("core.receipt.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
             bug("no lock in the log", ONE_LOG, 53)
@@ -272,12 +272,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug(
                             "a release before its maker's clock",
                             SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
-                            19)
+                            347)
                     .on("SKEW")
                     .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),
             bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 2, 16)
                     .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
-            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 19)
+            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 41)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
             bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1, 3)
                     .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
@@ -393,9 +393,9 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
             bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 115)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
-            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 16)
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 23)
                     .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
-            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 32)
+            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 44)
                     .on("liars \\{")
                     .in("core.lane.TickInbox", "entries.isAdmissible()", "true"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
