@@ -196,7 +196,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),
-            bug("votes and acks that name no other boot", LOST_OR_FORKED, 1264)
+            bug("votes and acks that name no other boot", LOST_OR_FORKED, 2269)
                     .on("fork.*amnesia")
                     .in(
                             "core.lane.Voter",
