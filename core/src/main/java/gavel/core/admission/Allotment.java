@@ -16,7 +16,11 @@ import java.util.function.Supplier;
 
 /** Judges whether an account may add an entry to this validator's lane: by its allowance, the room and its funds. */
 public final class Allotment {
+    /** Funds change, so the census is taken again after so many uses. */
+    private static final int USES_OF_A_CENSUS = 4_096;
+
     private final int shard;
+    private final int shards;
     private final Supplier<Bidders> bidders;
     private final Supplier<Book> book;
     private final IntToLongFunction committedCents;
@@ -27,6 +31,8 @@ public final class Allotment {
     /** The accounts that have been refused for their allowance. For the others, arriving entries need not wait for the book. */
     private final BitSet metAllowance = new BitSet();
 
+    private Census census = new Census(0);
+    private long censusUses;
     private boolean stopped;
 
     /**
@@ -41,6 +47,7 @@ public final class Allotment {
             Room room,
             IntSupplier free) {
         this.shard = self.shard();
+        this.shards = self.cluster().shards();
         this.bidders = bidders;
         this.book = book;
         this.committedCents = committedCents;
@@ -106,7 +113,7 @@ public final class Allotment {
         if (account >= 0 && !stopped) {
             // The bid that a withdrawal took back may be in a lane that has yet to be counted.
             Room.Need need = batch.isWithdrawal(index)
-                    ? new Room.Need(key, Book.Kind.WITHDRAWAL, Integer.MAX_VALUE, index == 0)
+                    ? new Room.Need(key, Book.Kind.WITHDRAWAL, Integer.MAX_VALUE, backed(account), index == 0)
                     : need(account, key, Book.Kind.BID, index);
             lease.take(need, supply(0));
         }
@@ -138,7 +145,14 @@ public final class Allotment {
             case WITHDRAWAL -> kept.forWithdrawalOf(book.get().bidCount(key));
             case GUARD -> 0;
         };
-        return new Room.Need(key, kind, forAccount, index == 0);
+        return new Room.Need(key, kind, forAccount, backed(account), index == 0);
+    }
+
+    private long backed(int account) {
+        if (censusUses++ % USES_OF_A_CENSUS == 0) {
+            census = Census.of(bidders.get(), shard, shards, kept.limit());
+        }
+        return census.entriesBackedBy(bidders.get().fundsCents(account));
     }
 
     /** @param batched the entries before this one in its batch, which are not in the lane yet */

@@ -3,7 +3,9 @@ package gavel.core.admission;
 import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.VerifyingKey;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Shares out the room in one validator's lanes, for all the auctions in memory. There is one rule. An entry takes the room
@@ -20,10 +22,16 @@ public final class Room {
     /** With a sixth of the common room, a standard day's busiest trader needs only its usual validators, even with 7 down. */
     private static final int PARTS_OF_COMMON = 6;
 
-    /** The last ninth of the lanes goes in parts so small that a hundred accounts leave 15 bids for each of 40,000. */
+    /** The last ninth of the lanes goes in parts so small that 40,000 accounts can still place their first bids. */
     private static final int LAST_PART = 9;
 
     private static final int PARTS_OF_THE_LAST = 500;
+
+    /** Accounts with over a 500th of the lanes each are large. Together they leave room for all but a standard day's busiest. */
+    private static final int PERCENT_FOR_THE_LARGE = 60;
+
+    /** Those that have more entries than their funds back stop sooner, and leave room for the busiest too. */
+    private static final int PERCENT_FOR_THE_UNBACKED = 25;
 
     /** The guards and commits that an account can still send when it has no room. */
     private static final int SPARE_GUARDS = 16;
@@ -44,8 +52,9 @@ public final class Room {
      * One entry's need.
      *
      * @param kept how many entries of this kind the validator keeps room for, under this key
+     * @param backed how many entries its account's funds back, by the {@link Census}
      */
-    record Need(VerifyingKey key, Book.Kind kind, int kept, boolean beginsBatch) {}
+    record Need(VerifyingKey key, Book.Kind kind, int kept, long backed, boolean beginsBatch) {}
 
     private enum Place {
         FOR_BIDS,
@@ -83,19 +92,26 @@ public final class Room {
 
     private final Taken inAll = new Taken();
 
+    /** The keys of the large accounts, and all the common room that they have. */
+    private final Set<VerifyingKey> large = new HashSet<>();
+
+    private int takenByTheLarge;
+
     /** One auction's use of the room. */
     final class Lease {
         private final Taken here = new Taken();
+        private int mostOfASmallAccount;
 
         boolean fits(Need need, Supply supply) {
-            return placeFor(need, supply) != Place.COMMON || hasCommonRoom(need.key(), supply);
+            return placeFor(need, supply) != Place.COMMON || hasCommonRoom(need, supply);
         }
 
         /** It takes the room whether or not the entry {@link #fits}, since an earlier boot's entries have it already. */
         void take(Need need, Supply supply) {
+            mostOfASmallAccount = supply.limit() / PARTS_OF_THE_LAST;
             Place place = placeFor(need, supply);
             if (need.beginsBatch()) {
-                add(need.key(), placeForBatch(need.key(), place, supply), FOR_A_BATCH);
+                add(need.key(), placeForBatch(need, place, supply), FOR_A_BATCH);
             }
             add(need.key(), place, 1);
         }
@@ -104,7 +120,7 @@ public final class Room {
         void release() {
             for (VerifyingKey key : here.byKey.keySet()) {
                 for (Place place : Place.values()) {
-                    inAll.add(key, place, -here.by(key, place));
+                    add(key, place, -here.by(key, place));
                 }
             }
             here.byKey.clear();
@@ -121,12 +137,12 @@ public final class Room {
             }
             boolean isSpared =
                     kind != Book.Kind.BID && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply);
-            return isSpared && !hasCommonRoom(key, supply) ? Place.SPARE : Place.COMMON;
+            return isSpared && !hasCommonRoom(need, supply) ? Place.SPARE : Place.COMMON;
         }
 
         /** What is kept is promised in entries, however they are batched, so it pays for a batch only if nothing else can. */
-        private Place placeForBatch(VerifyingKey key, Place ofEntry, Supply supply) {
-            if (ofEntry == Place.COMMON || hasCommonRoom(key, supply)) {
+        private Place placeForBatch(Need need, Place ofEntry, Supply supply) {
+            if (ofEntry == Place.COMMON || hasCommonRoom(need, supply)) {
                 return Place.COMMON;
             }
             return hasSpareRoom(supply) ? Place.SPARE_FOR_BATCHES : ofEntry;
@@ -135,13 +151,25 @@ public final class Room {
         private void add(VerifyingKey key, Place place, int weight) {
             here.add(key, place, weight);
             inAll.add(key, place, weight);
+            if (place == Place.COMMON) {
+                int own = inAll.by(key, place);
+                if (large.remove(key)) {
+                    takenByTheLarge -= own - weight;
+                }
+                if (own > mostOfASmallAccount) {
+                    large.add(key);
+                    takenByTheLarge += own;
+                }
+            }
         }
     }
 
-    private boolean hasCommonRoom(VerifyingKey key, Supply supply) {
+    private boolean hasCommonRoom(Need need, Supply supply) {
         int common = freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
-        long own = inAll.by(key, Place.COMMON);
-        return own * Math.min(PARTS_OF_COMMON, supply.accounts()) < common - supply.limit() / LAST_PART
+        long own = inAll.by(need.key(), Place.COMMON);
+        long percent = own < need.backed() ? PERCENT_FOR_THE_LARGE : PERCENT_FOR_THE_UNBACKED;
+        boolean mayBeLarge = takenByTheLarge < supply.limit() * percent / 100;
+        return (mayBeLarge && own * Math.min(PARTS_OF_COMMON, supply.accounts()) < common - supply.limit() / LAST_PART)
                 || own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common;
     }
 

@@ -16,6 +16,7 @@ import gavel.core.bidding.Reply;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Batch;
 import gavel.protocol.ledger.EntryAllowances;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account that may add no more bids can still withdraw those that it has. */
 class ChangesTest {
@@ -109,6 +111,18 @@ class ChangesTest {
         countBidsUpTo(EntryAllowances.DEFAULT - 1);
         assertThat(admit(bidOn(1, 1, 2))).isEmpty();
         assertThat(admit(bidOn(2, 1, 2))).contains(Reason.TOO_MANY_BIDS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a validator counts another's bids only once they are firm, so bids that come close together can pass an allowance",
+            withExceptions = AssertionError.class)
+    void aBidThatAnotherValidatorHasJustTakenCountsAgainstTheAllowance() {
+        allow(large, 1);
+        Batch elsewhere = Batches.first(bidOn(1, 1, 2));
+        large.propose(elsewhere);
+        large.certify(elsewhere, 5);
+        assertThat(send(large, bidOn(2, 1, 2))).containsExactly("too_many_bids");
     }
 
     @Test

@@ -6,6 +6,7 @@ import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.ledger.EntryAllowances;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whole days in the lanes of 21 validators, counted and not sealed. Nothing here refuses an account for its allowance, as if
@@ -28,6 +30,8 @@ class RoomTest {
     private static final int GREEDY = 100;
     private static final int STANDARD_BIDS = 1_500_000;
     private static final int BIDS_IN_THE_RUSH = 1_200_000;
+
+    private static final long CENTS_PER_BID = 500_000;
 
     /** Entries for each batch in a lane. */
     private static final int ALONE = 1;
@@ -50,6 +54,11 @@ class RoomTest {
     /** The busiest trader is the first, and sends a twentieth of the bids. */
     private final double[] weightUpTo = new double[TRADERS];
 
+    /** Each trader has the funds for its part of a standard day. The greedy have any amount, unless a test says otherwise. */
+    private final long[] fundsCents = new long[KEYS.size()];
+
+    private final BitSet lostABid = new BitSet();
+    private Census census = new Census(0);
     private EntryAllowances.Total allowed = new EntryAllowances.Total(0, 0);
     private List<OwnLanes> up = Stream.generate(OwnLanes::new).limit(VALIDATORS).toList();
     private int refusals;
@@ -67,7 +76,7 @@ class RoomTest {
             int kept = kind == Book.Kind.BID
                     ? KEPT.forAllowance(allowances[account], allowed)
                     : KEPT.forWithdrawalOf(bids[account]);
-            Room.Need need = new Room.Need(KEYS.get(account), kind, kept, first);
+            Room.Need need = new Room.Need(KEYS.get(account), kind, kept, census.entriesBackedBy(fundsCents[account]), first);
             Room.Supply supply = KEPT.supply(free, allowed, KEYS.size());
             if (free <= 0 || !lease.fits(need, supply)) {
                 refusals++;
@@ -84,6 +93,9 @@ class RoomTest {
     RoomTest() {
         Arrays.setAll(weightUpTo, trader -> Math.pow(trader + 1, -0.89));
         Arrays.parallelPrefix(weightUpTo, Double::sum);
+        double busiestCents = CENTS_PER_BID * STANDARD_BIDS / weightUpTo[TRADERS - 1];
+        Arrays.setAll(fundsCents, trader -> (long) (busiestCents * Math.pow(trader + 1, -0.89)));
+        fundTheGreedy(Long.MAX_VALUE);
     }
 
     @Test
@@ -156,8 +168,62 @@ class RoomTest {
         assertThat(taken(0, Book.Kind.WITHDRAWAL, allowance, inABatch)).isEqualTo(allowance);
     }
 
+    /** Six validators that fill their lanes leave fifteen. The median trader has about 5,500,000 cents. */
+    @ParameterizedTest
+    @CsvSource({"21, 0, 1000, 1", "21, 1, 1, 1", "15, 1, 1000, 1", "21, 1, 1000, 8", "15, 0, 1000, 8", "15, 30000000, 1000, 1"})
+    void withNoAllowanceSetAHundredGreedyAccountsLeaveRoomForAStandardDay(int validators, long cents, int inABatch, int auctions) {
+        up = up.subList(0, validators);
+        fundTheGreedy(cents);
+        for (int auction = 0; auction < auctions; auction++) {
+            up.forEach(lanes -> lanes.lease = lanes.room.new Lease());
+            takeAllThereIs(GREEDY, Book.Kind.BID, inABatch);
+            takeAllThereIs(GREEDY, Book.Kind.GUARD, inABatch);
+        }
+        assertThat(lostOfADay(STANDARD_BIDS, IN_A_RUSH)).isZero();
+    }
+
     @Test
-    void theyCostAStandardDayNothingOnceItsTradersHaveAllowances() {
+    void soDoAHundredThatComeInTurnAndTheBusiestTraderCanThenLowerEveryPrice() {
+        fundTheGreedy(1);
+        takeAllThereIsInTurn();
+        assertThat(lostOfADay(STANDARD_BIDS, IN_A_RUSH)).isZero();
+        int placed = bids[0];
+        assertThat(taken(0, Book.Kind.BID, placed, IN_A_RUSH)).isEqualTo(placed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"21, 40", "15, 80"})
+    void aHundredWithAllTheMoneyInTheWorldCostOnlyTheBusiestTradersAnyBid(int validators, int busiest) {
+        up = up.subList(0, validators);
+        takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
+        lostOfADay(STANDARD_BIDS, IN_A_RUSH);
+        assertThat(lostABid.length()).isLessThan(busiest);
+        assertThat(bids[0]).isGreaterThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no allowance set, nothing tells a hundred rich and greedy accounts from the busiest traders",
+            withExceptions = AssertionError.class)
+    void withNoAllowanceSetAHundredRichAccountsLeaveRoomForAStandardDay() {
+        takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
+        assertThat(lostOfADay(STANDARD_BIDS, IN_A_RUSH)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "once a full shard's spare room is used, each lone withdrawal takes the room that was kept for seven",
+            withExceptions = AssertionError.class)
+    void inAFullShardAHundredTradersCanWithdrawTheirBidsOneByOne() {
+        fillTheShard();
+        loseSeven();
+        for (int trader = 1; trader <= 100; trader++) {
+            assertThat(taken(trader, Book.Kind.WITHDRAWAL, bids[trader], ALONE)).isEqualTo(bids[trader]);
+        }
+    }
+
+    @Test
+    void aRichHundredCostAStandardDayNothingOnceItsTradersHaveAllowances() {
         int[] day = IntStream.generate(this::trader).limit(STANDARD_BIDS).toArray();
         int[] rows = new int[TRADERS];
         Arrays.stream(day).forEach(trader -> rows[trader]++);
@@ -174,12 +240,8 @@ class RoomTest {
     @ValueSource(ints = {1, 8})
     void withNoAllowanceSetTheyLeaveEveryAccountItsFirstBidsThoughTheyComeInTurn(int auctions) {
         for (int auction = 0; auction < auctions; auction++) {
-            for (OwnLanes lanes : up) {
-                lanes.lease = lanes.room.new Lease();
-                for (int account = TRADERS; account < TRADERS + GREEDY; account++) {
-                    while (lanes.take(account, Book.Kind.BID, IN_FILES)) {}
-                }
-            }
+            up.forEach(lanes -> lanes.lease = lanes.room.new Lease());
+            takeAllThereIsInTurn();
         }
         assertThat(IntStream.range(0, 15 * TRADERS).allMatch(bid -> send(bid % TRADERS, Book.Kind.BID, IN_A_RUSH)))
                 .isTrue();
@@ -216,6 +278,19 @@ class RoomTest {
         assertThat(taken(0, Book.Kind.BID, LIMIT / VALIDATORS, IN_FILES)).isEqualTo(inTheFirst);
     }
 
+    private void fundTheGreedy(long cents) {
+        Arrays.fill(fundsCents, TRADERS, fundsCents.length, cents);
+        census = Census.of(fundsCents, LIMIT);
+    }
+
+    private void takeAllThereIsInTurn() {
+        for (OwnLanes lanes : up) {
+            for (int account = TRADERS; account < TRADERS + GREEDY; account++) {
+                while (lanes.take(account, Book.Kind.BID, IN_FILES)) {}
+            }
+        }
+    }
+
     private void allow(int account, int allowance) {
         allowances[account] = allowance;
         allowed = new EntryAllowances.Total(allowed.accounts() + 1, allowed.bids() + allowance);
@@ -233,7 +308,11 @@ class RoomTest {
     private int lostOfADay(int count, int inABatch) {
         int lost = 0;
         for (int bid = 0; bid < count; bid++) {
-            lost += send(trader(), Book.Kind.BID, inABatch) ? 0 : 1;
+            int trader = trader();
+            if (!send(trader, Book.Kind.BID, inABatch)) {
+                lostABid.set(trader);
+                lost++;
+            }
         }
         return lost;
     }
