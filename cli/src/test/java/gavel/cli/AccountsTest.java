@@ -39,6 +39,10 @@ class AccountsTest extends Market {
         assertThat(ok("exchange allow %s", one)).contains("Already set");
         ok("bid place north 20");
         Ran second = run("bid place south 20 --deposit 2000");
+        // Each of the other three validators may take one before it has counted the first: see ChangesTest.
+        for (int taken = 1; second.exit() == 0 && taken <= 3; taken++) {
+            second = run("bid place south %s --deposit 2000", 20 - taken);
+        }
         assertThat(second.exit()).isNotZero();
         assertThat(second.out() + second.err()).contains("has used its allowance");
         ok("bid withdraw --file %s", file("north", "lot\nnorth\n"));

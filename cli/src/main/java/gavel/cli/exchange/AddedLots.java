@@ -19,12 +19,7 @@ final class AddedLots {
         if (old.hasEnded() || lots <= old.lots()) {
             return Optional.empty();
         }
-        OptionalInt leastEntries = Probe.shard(client.cluster(), 0).stream()
-                .flatMap(probe -> probe instanceof Probe.Answered it
-                        ? Stream.of(it.health().capacity())
-                        : Stream.empty())
-                .mapToInt(Capacity::entries)
-                .min();
+        OptionalInt leastEntries = leastEntries(client);
         boolean isAlone = all.stream()
                 .allMatch(auction -> auction.hasEnded() || auction.id().equals(old.id()));
         return leastEntries.isEmpty()
@@ -32,7 +27,17 @@ final class AddedLots {
                 : objection(leastEntries.getAsInt(), isAlone, old.lots(), lots);
     }
 
-    /** The same, if the smallest heap has room for so many entries. */
+    /** The limit of the first shard's smallest heap, among the processes that answer. */
+    static OptionalInt leastEntries(Client client) {
+        return Probe.shard(client.cluster(), 0).stream()
+                .flatMap(probe -> probe instanceof Probe.Answered it
+                        ? Stream.of(it.health().capacity())
+                        : Stream.empty())
+                .mapToInt(Capacity::entries)
+                .min();
+    }
+
+    /** The objection, if the smallest heap has room for so many entries. */
     static Optional<String> objection(int entries, boolean isAlone, int lotsBefore, int lots) {
         int most = Math.max(
                 lotsBefore + ShardLimits.freeLotsBeside(entries), isAlone ? entries / ShardLimits.ENTRIES_PER_LOT : 0);

@@ -43,7 +43,7 @@ final class AllowCommand extends ExchangeAction {
                 "the allowances of %s. Every other account may send %,d bids.%s",
                 Words.count(rows.size(), "account"),
                 EntryAllowances.DEFAULT,
-                shortfall(client.cluster(), new EntryAllowances(client.cluster(), rows)));
+                shortfall(client, new EntryAllowances(client.cluster(), rows)));
         return order(client, new Instruction.Allow(rows), "Set " + what, "Already set: " + what);
     }
 
@@ -54,8 +54,10 @@ final class AllowCommand extends ExchangeAction {
         return Integer.parseInt(text);
     }
 
-    private static String shortfall(Cluster cluster, EntryAllowances allowances) {
-        long most = new KeptRoom(ShardLimits.ENTRIES_PER_SHARD, cluster.size(), cluster.quorum()).mostAllowed();
+    private static String shortfall(Client client, EntryAllowances allowances) {
+        Cluster cluster = client.cluster();
+        int limit = AddedLots.leastEntries(client).orElse(ShardLimits.ENTRIES_PER_SHARD);
+        long most = new KeptRoom(limit, cluster.size(), cluster.quorum()).mostAllowed();
         long fullest = IntStream.range(0, cluster.shards())
                 .mapToLong(shard -> allowances.total(shard).bids())
                 .max()
