@@ -33,7 +33,7 @@ and 6. That is about 130 bytes for each further entry, so a full-size shard shou
 
 ## A start
 
-The headers are stored again in runs of 32. With 5.2 million bids stored, a process was voting 6.7 s after it was killed. The book and the other tables are not
+The headers are stored again in runs of 32. With 5.2 million bids stored, a process was voting 6.7 s after it was killed, though that was before [the limit on unshared entries](room.md#what-liars-can-leave-for-the-close). The book and the other tables are not
 checkpointed, and rebuilding them took until 66 s after the kill on those starved cores. That is what a restart near the close still costs.
 
 ## Writing once

@@ -142,9 +142,35 @@ small heaps, and then only `busy`. With 256 MB heaps the fourth file now ends af
 
 With 3 validators of 256 MB, 400 accounts placed 369,108 bids before they were refused. One validator was killed, and all 369,108 were withdrawn.
 
+### The default
+
+The first form of this rule left each account about 15 bids after a hundred greedy ones, unless the exchange had set allowances. 3.0.0 had lost no bid to
+greedy accounts that put down no deposits.
+
+No rule without deposits can do that against every hundred. A hundred accounts with the busiest trader's funds can each send its 75,000 bids before it
+begins, and nothing tells them from it. Those 7.5 million and the day's 1.9 million, with batches, are more than a shard holds, even with no copies and
+nobody down. So the rule now limits what large accounts have together, and goes by funds past a quarter of the lanes. These are `RoomTest`'s standard days:
+
+| a hundred greedy accounts | 3.0.0 | now |
+| --- | --- | --- |
+| with no funds, or one cent | no bid lost | no bid lost, nor with five times the median's funds |
+| rich, with large deposits | 290,000 lost, down to the 80th busiest trader, or the 701st with six lanes full | 230,000, down to the 32nd, or the 62nd |
+| rich, with small deposits or none | no bid lost | the same as with large ones |
+
+The last row is worse. But deposits come back, so those accounts could always have chosen the row above.
+
+### What liars can leave for the close
+
+With the larger limit, six liars' lanes held 2.57 million entries where they had held 1.03. They need record none, so the opening sees none before the cut, and `busy` does
+not count them. Putting the limit back would have lost the room for withdrawals. So a voter counts each owner's entries, less those that have their shares or need
+none, and votes for no more past that owner's part of the old limit. Withdrawals count until they are checked.
+
+The vote waits, and the batch is still stored. Otherwise a process that refills could not fetch the batches that it may have voted for.
+Entries that liars record in time can still fill their whole part. Those get their shares before the close, but must be unblinded and tallied after it.
+
 ### What is not solved
 
-- With no allowance set, a hundred greedy accounts leave each account about 15 bids. The old rule did better against greedy accounts with no deposits, and worse against rich ones.
+- With no allowance set, a hundred rich and greedy accounts cost the busiest traders bids.
 - A lone withdrawal takes seven times the room of one in a file. Once the spare room is used, an account that withdraws one by one can run out of its kept room.
 - Kept room lies idle at the validators that a client does not use. Allowances for every account on a very full day make clients roam.
-- Liars' lanes hold a third of a limit that is now 2.5 times larger, and all of it may need shares.
+- Bids that reach different validators within a moment can pass an allowance.

@@ -200,6 +200,7 @@ final class AuctionRun {
         if (self.active() && !stopped) {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
+            lanes.setShared(opening.sharedByOwner());
             lanes.setSwamped(opening.hasMoreUnsharedHeadsThan(
                     UNSHARED_HEADS_PER_WORKER * self.host().workers()));
             lanes.round();

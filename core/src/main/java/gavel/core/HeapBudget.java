@@ -1,7 +1,6 @@
 package gavel.core;
 
 import gavel.core.admission.Room;
-import gavel.core.bidding.Lanes;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
@@ -91,18 +90,24 @@ final class HeapBudget {
         return new SharedHeap() {
             @Override
             public int takenElsewhere(int owner) {
-                return Math.ceilDiv(lotsWeight(), self.cluster().size()) + sumOverOthers(lanes -> lanes.taken(owner));
+                return Math.ceilDiv(lotsWeight(), self.cluster().size())
+                        + sumOverOthers(run -> run.lanes().taken(owner));
             }
 
             @Override
             public int bidsElsewhere(int owner) {
-                return sumOverOthers(lanes -> lanes.bids(owner));
+                return sumOverOthers(run -> run.lanes().bids(owner));
             }
 
-            private int sumOverOthers(ToIntFunction<Lanes> each) {
+            @Override
+            public int unsharedElsewhere(int owner) {
+                return sumOverOthers(run -> run.isSettled() ? 0 : run.lanes().unshared(owner));
+            }
+
+            private int sumOverOthers(ToIntFunction<AuctionRun> each) {
                 int sum = 0;
                 for (AuctionRun run : runs) {
-                    sum += run.auction().id().equals(auction) ? 0 : each.applyAsInt(run.lanes());
+                    sum += run.auction().id().equals(auction) ? 0 : each.applyAsInt(run);
                 }
                 return sum;
             }

@@ -28,11 +28,13 @@ record Census(long centsPerEntry) {
 
     /** @param room the entries that these accounts share */
     static Census of(long[] fundsCents, int room) {
-        long[] funded = Arrays.stream(fundsCents).filter(cents -> cents > 0).sorted().toArray();
+        long[] funded =
+                Arrays.stream(fundsCents).filter(cents -> cents > 0).sorted().toArray();
         if (funded.length == 0) {
             return new Census(0);
         }
-        return new Census(Math.ceilDiv(funded[funded.length / 2], Math.max(ENTRIES_OF_THE_MEDIAN, room / fundsCents.length)));
+        return new Census(
+                Math.ceilDiv(funded[funded.length / 2], Math.max(ENTRIES_OF_THE_MEDIAN, room / fundsCents.length)));
     }
 
     long entriesBackedBy(long fundsCents) {

@@ -53,6 +53,7 @@ import gavel.protocol.market.Collateral;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -264,10 +265,19 @@ public final class Lanes {
         }
     }
 
-    /** See {@link Admission#setSwamped}. */
+    public void setShared(Map<Integer, Integer> byOwner) {
+        replica.setShared(byOwner);
+    }
+
+    public int unshared(int owner) {
+        return replica.unshared(owner);
+    }
+
+    /** See {@link Admission#setSwamped}. Bids also stop before this validator's lanes would lose their votes, so withdrawals go on. */
     public void setSwamped(boolean swamped) {
         if (owner != null) {
-            owner.admission().setSwamped(swamped);
+            boolean isNearItsPart = replica.unsharedLeft(self.validator()) < ShardLimits.unsharedPerOwner(self) / 8;
+            owner.admission().setSwamped(swamped || isNearItsPart);
         }
     }
 

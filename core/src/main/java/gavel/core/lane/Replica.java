@@ -43,6 +43,7 @@ public final class Replica {
 
     private final Map<Integer, List<Lane>> byOwner = new HashMap<>();
     private final List<BatchCertificate> unsaved = new ArrayList<>();
+    private Map<Integer, Integer> sharedByOwner = Map.of();
     private @Nullable Cut cut;
     private long leftToLoad;
     private long nextPage;
@@ -133,6 +134,22 @@ public final class Replica {
     /** How much of it the owner's lanes in this auction take. */
     public int taken(int owner) {
         return sumOver(owner, Lane::weight);
+    }
+
+    /** How many of each owner's entries the opening has dealt with, as far as it can before the close. */
+    public void setShared(Map<Integer, Integer> byOwner) {
+        sharedByOwner = byOwner;
+    }
+
+    /** The owner's other entries. Those that it has not recorded are among them, though the opening cannot see them. */
+    public int unshared(int owner) {
+        return sumOver(owner, lane -> lane.certifiedEntries() + lane.looseWeight())
+                - sharedByOwner.getOrDefault(owner, 0);
+    }
+
+    /** How many more of those the owner may have, in all auctions together. */
+    public int unsharedLeft(int owner) {
+        return ShardLimits.unsharedPerOwner(self) - heap.unsharedElsewhere(owner) - unshared(owner);
     }
 
     /** What the certified batches take of the shard's limit, be they held yet or not. */

@@ -11,6 +11,12 @@ public final class ShardLimits {
      */
     public static final int ENTRIES_PER_SHARD = 9_000_000;
 
+    /**
+     * How many of those may still need their check or their shares. Each validator's lanes have an equal part of this too, so six
+     * liars of 21 can leave a million entries for after the close, which is 10 s of work for four cores.
+     */
+    private static final int UNSHARED_PER_SHARD = 3_600_000;
+
     /** A lot's name, reserve and result take about as much memory as so many entries. */
     public static final int ENTRIES_PER_LOT = 2;
 
@@ -145,6 +151,10 @@ public final class ShardLimits {
     public static int withdrawalsPerOwner(Self self) {
         return withdrawalsPerOwner(
                 entriesIn(self.host().heapBytes()), self.cluster().quorum());
+    }
+
+    public static int unsharedPerOwner(Self self) {
+        return UNSHARED_PER_SHARD / self.cluster().size();
     }
 
     public static int entriesPerOwner(Self self) {

@@ -10,6 +10,11 @@ public interface SharedHeap {
         return 0;
     }
 
+    /** How many of them may still need a check or shares. */
+    default int unsharedElsewhere(int owner) {
+        return 0;
+    }
+
     /** Whether even certified batches must be done without, since there is no memory for them. */
     boolean isExhausted();
 

@@ -39,7 +39,8 @@ import java.util.stream.Gatherers;
  *
  * <ul>
  *   <li>A <i>vote</i> says that a batch is stored here, with all below it down to one that is certified. There is one for
- *       each place in a lane, and only once every record in the header is backed by a certificate.
+ *       each place in a lane, and only once every record in the header is backed by a certificate. Entries also
+ *       wait while too many of their owner's lack shares, or liars could leave more for the close than it can open in time.
  *   <li>An <i>ack</i> says that this process's report will hold the batch, at a stamp that its later votes come after.
  *       The stamp is the first of the header's aims that a certificate meets, once the clock has passed it. Voters whose
  *       certificates meet different aims agree a tick later, by the owner's record. If the lane stops without one, they
@@ -213,7 +214,7 @@ public final class Voter {
             }
             if (number > known.voted) {
                 List<Stamp> records = next.get().header().records();
-                if (!areBacked(lane, records, floorNs)) {
+                if (!areBacked(lane, records, floorNs) || waitsForShares(next.get())) {
                     break;
                 }
                 records.forEach(known.records::add);
@@ -241,6 +242,11 @@ public final class Voter {
         return header.parent().equals(parent.map(BatchId::digest).orElse(Digest.ZERO))
                 && below.map(it -> header.first() == it.header().end())
                         .orElse(parent.isPresent() || header.first() == 0);
+    }
+
+    /** An empty batch never does, since its records let the opening begin on those below. */
+    private boolean waitsForShares(Held batch) {
+        return batch.header().count() > 0 && replica.unsharedLeft(batch.lane().owner()) < 0;
     }
 
     private boolean areBacked(Lane lane, List<Stamp> records, long floorNs) {

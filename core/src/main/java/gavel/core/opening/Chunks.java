@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ final class Chunks {
     private final Map<ChunkId, ChunkState> uncombined = new LinkedHashMap<>();
     private final Map<ChunkId, ChunkState> locked = new LinkedHashMap<>();
     private final Map<ChunkId, Workings> begun = new HashMap<>();
+    private final Map<Integer, Integer> foundByOwner = new HashMap<>();
     private final Deferral deferral;
     private List<ChunkState> newlyOpen = new ArrayList<>();
     private @Nullable Heads seen;
@@ -95,6 +97,18 @@ final class Chunks {
                                 .mapToLong(state -> state.headCount(finder.heads()))
                                 .sum()
                         > limit;
+    }
+
+    /** The entries in whole chunks, less the heads that have no combination. */
+    Map<Integer, Integer> sharedByOwner() {
+        Map<Integer, Integer> shared = new HashMap<>(foundByOwner);
+        for (ChunkState state :
+                Stream.concat(uncombined.values().stream(), deferral.stream()).toList()) {
+            state.id
+                    .lane()
+                    .ifPresent(lane -> shared.merge(lane.owner(), -state.headCount(finder.heads()), Integer::sum));
+        }
+        return shared;
     }
 
     boolean holdsAnyBack() {
@@ -201,6 +215,7 @@ final class Chunks {
         ChunkState state = new ChunkState(
                 id, source, turns.order(id), self.validator(), self.host().monotonicNs());
         found.put(id, state);
+        id.lane().ifPresent(lane -> foundByOwner.merge(lane.owner(), source.size(), Integer::sum));
         if (!deferral.holdBack(state, finder.heads())) {
             makeDue(state);
         }

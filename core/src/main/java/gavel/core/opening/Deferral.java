@@ -3,12 +3,17 @@ package gavel.core.opening;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
+import gavel.core.lane.ShardLimits;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.Heads;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Holds chunks back while later bids may still link to their heads, since a share of such a bid would be wasted. On the
@@ -36,6 +41,10 @@ final class Deferral {
         waiting.remove(state);
     }
 
+    Stream<ChunkState> stream() {
+        return waiting.stream();
+    }
+
     boolean isEmpty() {
         return waiting.isEmpty();
     }
@@ -49,15 +58,22 @@ final class Deferral {
         return due;
     }
 
-    /** The oldest chunks, for as long as too many heads are waiting. */
+    /** The oldest chunks, for as long as too many heads are waiting: in all, or for one owner, whose lanes they would stop. */
     List<ChunkState> takeExcess(Heads heads) {
         List<ChunkState> due = new ArrayList<>();
-        int count = waiting.stream().mapToInt(state -> state.headCount(heads)).sum();
-        while (count > self.host().threshold(Threshold.DEFERRED_HEADS)) {
-            due.add(waiting.removeFirst());
-            count -= due.getLast().headCount(heads);
+        Map<Integer, Integer> byOwner = new HashMap<>();
+        int inAll = 0;
+        for (ChunkState state : waiting.reversed()) {
+            int count = state.headCount(heads);
+            inAll += count;
+            int ofOwner = byOwner.merge(state.id.lane().map(LaneId::owner).orElse(0), count, Integer::sum);
+            if (inAll > self.host().threshold(Threshold.DEFERRED_HEADS)
+                    || ofOwner > ShardLimits.unsharedPerOwner(self) / 4) {
+                due.add(state);
+            }
         }
-        return due;
+        due.forEach(waiting::remove);
+        return due.reversed();
     }
 
     /** A longer wait would save a few more shares, but would crowd the work together just when receipts need the cores. */

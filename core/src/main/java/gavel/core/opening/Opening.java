@@ -31,6 +31,7 @@ import gavel.protocol.opening.Opened;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +261,11 @@ public final class Opening {
 
     public boolean hasMoreUnsharedHeadsThan(long limit) {
         return parts.chunks().hasMoreUncombinedHeadsThan(limit);
+    }
+
+    /** How many of each validator's entries have their shares, or need none. */
+    public Map<Integer, Integer> sharedByOwner() {
+        return parts.chunks().sharedByOwner();
     }
 
     public void stop() {

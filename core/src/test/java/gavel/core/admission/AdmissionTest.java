@@ -231,7 +231,7 @@ class AdmissionTest {
     }
 
     /** A validator in its second boot, whose first lane took all but this much. */
-    private static Bench withRoomFor(int entries) {
+    static Bench withRoomFor(int entries) {
         Bench later = new Bench(new ManualHost(), 2);
         Batch earlier = batch(
                 new LaneId(1, 1),
@@ -243,6 +243,7 @@ class AdmissionTest {
                 List.of());
         later.propose(earlier);
         later.certify(earlier, 5);
+        later.lanes.setShared(Map.of(1, earlier.header().end()));
         return later;
     }
 }

@@ -115,7 +115,8 @@ class ChangesTest {
 
     @Test
     @ExpectedToFail(
-            value = "a validator counts another's bids only once they are firm, so bids that come close together can pass an allowance",
+            value =
+                    "a validator counts another's bids only once they are firm, so bids that come close together can pass an allowance",
             withExceptions = AssertionError.class)
     void aBidThatAnotherValidatorHasJustTakenCountsAgainstTheAllowance() {
         allow(large, 1);

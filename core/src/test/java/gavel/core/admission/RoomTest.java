@@ -76,7 +76,8 @@ class RoomTest {
             int kept = kind == Book.Kind.BID
                     ? KEPT.forAllowance(allowances[account], allowed)
                     : KEPT.forWithdrawalOf(bids[account]);
-            Room.Need need = new Room.Need(KEYS.get(account), kind, kept, census.entriesBackedBy(fundsCents[account]), first);
+            Room.Need need =
+                    new Room.Need(KEYS.get(account), kind, kept, census.entriesBackedBy(fundsCents[account]), first);
             Room.Supply supply = KEPT.supply(free, allowed, KEYS.size());
             if (free <= 0 || !lease.fits(need, supply)) {
                 refusals++;
@@ -170,8 +171,16 @@ class RoomTest {
 
     /** Six validators that fill their lanes leave fifteen. The median trader has about 5,500,000 cents. */
     @ParameterizedTest
-    @CsvSource({"21, 0, 1000, 1", "21, 1, 1, 1", "15, 1, 1000, 1", "21, 1, 1000, 8", "15, 0, 1000, 8", "15, 30000000, 1000, 1"})
-    void withNoAllowanceSetAHundredGreedyAccountsLeaveRoomForAStandardDay(int validators, long cents, int inABatch, int auctions) {
+    @CsvSource({
+        "21, 0, 1000, 1",
+        "21, 1, 1, 1",
+        "15, 1, 1000, 1",
+        "21, 1, 1000, 8",
+        "15, 0, 1000, 8",
+        "15, 30000000, 1000, 1"
+    })
+    void withNoAllowanceSetAHundredGreedyAccountsLeaveRoomForAStandardDay(
+            int validators, long cents, int inABatch, int auctions) {
         up = up.subList(0, validators);
         fundTheGreedy(cents);
         for (int auction = 0; auction < auctions; auction++) {
@@ -212,7 +221,8 @@ class RoomTest {
 
     @Test
     @ExpectedToFail(
-            value = "once a full shard's spare room is used, each lone withdrawal takes the room that was kept for seven",
+            value =
+                    "once a full shard's spare room is used, each lone withdrawal takes the room that was kept for seven",
             withExceptions = AssertionError.class)
     void inAFullShardAHundredTradersCanWithdrawTheirBidsOneByOne() {
         fillTheShard();

@@ -32,6 +32,7 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Tip;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -233,12 +234,48 @@ class VotesTest {
                 batch(LANE, 1, allItsRoom() - 3 - 2 * ShardLimits.ENTRIES_PER_BATCH, Digest.ZERO, bid(1), 0, List.of());
         bench.propose(nearlyAll);
         bench.certify(nearlyAll, 5);
+        bench.lanes.setShared(Map.of(2, nearlyAll.header().end()));
         assertThat(bench.propose(after(nearlyAll, times(3, bid(1))))).isEmpty();
         Batch last = after(nearlyAll, times(2, bid(1)));
         assertThat(bench.propose(last)).containsExactly("vote 2.1#2");
         assertThat(bench.propose(
                         after(last, Entries.NONE), first(new LaneId(2, 2), bid(1)), first(new LaneId(3, 1), bid(1))))
                 .containsExactly("vote 3.1#1");
+    }
+
+    @Test
+    void anOwnersEntriesWaitWhileItsPartLacksSharesAndOthersGoOn() {
+        Batch last = after(leaveUnshared(ShardLimits.unsharedPerOwner(bench.self) - 10), times(7, bid(1)));
+        assertThat(bench.propose(last)).containsExactly("vote 2.1#2");
+        Batch tooMany = after(last, bid(1));
+        assertThat(bench.propose(tooMany, first(new LaneId(2, 2), bid(1)), first(new LaneId(3, 1), bid(1))))
+                .containsExactly("vote 3.1#1");
+
+        bench.lanes.setShared(Map.of(2, 1_024));
+        bench.lanes.onMessage(2, new LaneMessage.AskVotes(bench.auction.id(), List.of(tooMany.promise())));
+        assertThat(bench.run(100)).contains("vote 2.1#3", "vote 2.2#1");
+    }
+
+    @Test
+    void anEmptyBatchDoesNotWaitForShares() {
+        Batch all = leaveUnshared(ShardLimits.unsharedPerOwner(bench.self));
+        assertThat(bench.propose(after(all, Entries.NONE))).containsExactly("vote 2.1#2");
+    }
+
+    @Test
+    void aRestartGivesAnOwnerNoNewPartToLeaveUnshared() {
+        Batch all = leaveUnshared(ShardLimits.unsharedPerOwner(bench.self));
+        Bench again = bench.restarted();
+        again.certify(all, 5);
+        assertThat(again.propose(after(all, bid(1)), first(new LaneId(3, 1), bid(1))))
+                .containsExactly("vote 3.1#1");
+    }
+
+    private Batch leaveUnshared(int entries) {
+        Batch top = batch(LANE, 1, entries - 1, Digest.ZERO, bid(1), 0, List.of());
+        bench.propose(top);
+        bench.certify(top, 5);
+        return top;
     }
 
     @Test
