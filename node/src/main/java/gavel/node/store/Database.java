@@ -53,6 +53,9 @@ public final class Database implements AutoCloseable {
 
     public record Delete(byte[] prefix) implements Change {}
 
+    /** The keys from {@code from} until before {@code to} point into this segment or into none. */
+    private record Run(int segment, byte[] from, byte[] to) {}
+
     private interface Use<T> {
         T run() throws RocksDBException, IOException;
     }
@@ -279,9 +282,6 @@ public final class Database implements AutoCloseable {
     /** Rewrites every file, blobs and segments included, without what was deleted. It is too slow for a running process. */
     public void compact() {
         use("compact", () -> {
-            if (writer != null && writer.hasSegments()) {
-                emptySegments(writer);
-            }
             rocks.setOptions(MutableColumnFamilyOptions.builder()
                     .setEnableBlobGarbageCollection(true)
                     .setBlobGarbageCollectionAgeCutoff(1)
@@ -289,6 +289,13 @@ public final class Database implements AutoCloseable {
             try (CompactRangeOptions how = new CompactRangeOptions()
                     .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
                 rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, how);
+            }
+            // The segments go last, and no compaction then rewrites what they held.
+            rocks.setOptions(MutableColumnFamilyOptions.builder()
+                    .setEnableBlobGarbageCollection(false)
+                    .build());
+            if (writer != null && writer.hasSegments()) {
+                emptySegments(writer);
             }
             return true;
         });
@@ -317,14 +324,38 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Gives RocksDB the values that are still wanted. A crash on the way leaves each in one place or the other. */
+    /**
+     * Gives RocksDB the values that are still wanted. Each segment is deleted before the next is copied, or the copies could
+     * fill the disk with files that no start can drop. A crash on the way leaves each value in one place or the other.
+     */
     private void emptySegments(LoggedWriter from) throws RocksDBException, IOException {
+        List<Run> runs = runsOfPointers(from);
+        while (from.hasSegments()) {
+            for (Run run : runs) {
+                if (run.segment() == from.oldestSegment()) {
+                    scanStored(run.from(), run.to(), (key, stored) -> {
+                        if (from.isPointer(stored)) {
+                            write(List.of(new Put(key, from.valueOf(stored))), false);
+                        }
+                    });
+                }
+            }
+            from.dropOldestSegment();
+        }
+    }
+
+    /** A lane's batches are neighbours, so there are far fewer of these than pointers. */
+    private List<Run> runsOfPointers(LoggedWriter from) {
+        List<Run> runs = new ArrayList<>();
         scanStored(new byte[0], end(new byte[0]), (key, stored) -> {
             if (from.isPointer(stored)) {
-                write(List.of(new Put(key, from.valueOf(stored))), false);
+                int segment = Segments.segmentOf(stored);
+                boolean goesOn = !runs.isEmpty() && runs.getLast().segment() == segment;
+                byte[] first = goesOn ? runs.removeLast().from() : key;
+                runs.add(new Run(segment, first, Arrays.copyOf(key, key.length + 1)));
             }
         });
-        from.dropSegments();
+        return runs;
     }
 
     /** The number in the name of one of RocksDB's files. They count up across all kinds. */

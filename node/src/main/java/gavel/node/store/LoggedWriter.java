@@ -136,16 +136,20 @@ final class LoggedWriter {
         return !end.isEmpty();
     }
 
-    /** Only once nothing points to them. */
-    synchronized void dropSegments() throws RocksDBException, IOException {
-        Segments.End emptied = end.emptied();
+    int oldestSegment() {
+        return end.first();
+    }
+
+    /** Only once nothing points to it. */
+    synchronized void dropOldestSegment() throws RocksDBException, IOException {
+        Segments.End rest = end.withoutFirst();
         try (WriteBatch batch = new WriteBatch()) {
-            batch.put(END_KEY, Wire.encode(emptied));
+            batch.put(END_KEY, Wire.encode(rest));
             write(batch, () -> {});
         }
-        end = emptied;
+        end = rest;
         flush();
-        segments.deleteUnused(emptied);
+        segments.deleteUnused(rest);
     }
 
     /** Sees that RocksDB has every synced write. Whichever thread first needs the last one gives it to RocksDB. */

@@ -45,9 +45,8 @@ final class Segments implements Closeable {
 
     /** The files from {@code first} to {@code last} are in use, and the next record goes to this offset in the last. */
     public record End(Mark mark, int first, int last, long offset) {
-        /** Once nothing points to any of them. */
-        End emptied() {
-            return new End(mark, last + 1, last + 1, 0);
+        End withoutFirst() {
+            return first < last ? new End(mark, first + 1, last, offset) : new End(mark, last + 1, last + 1, 0);
         }
 
         boolean isEmpty() {
@@ -85,6 +84,10 @@ final class Segments implements Closeable {
     static boolean isPointer(Mark mark, byte[] stored) {
         ByteBuffer words = ByteBuffer.wrap(stored);
         return stored.length == POINTER_BYTES && words.getLong() == mark.high() && words.getLong() == mark.low();
+    }
+
+    static int segmentOf(byte[] pointer) {
+        return ByteBuffer.wrap(pointer).getInt(2 * Long.BYTES);
     }
 
     byte[] resolve(byte[] pointer) throws IOException {

@@ -112,6 +112,37 @@ class SegmentsTest {
         }
     }
 
+    @Test
+    void aCompactionThatStopsHalfWayHasFreedTheSegmentsThatItCopied() throws IOException {
+        fill(18);
+        open().close();
+        byte[] third = Files.readAllBytes(segment(3));
+        spoil(3, LARGE * 3 / 2);
+        try (Database database = open()) {
+            assertDamaged(database::compact);
+        }
+        assertThat(files(Segments.SUFFIX)).containsExactly(segment(3));
+
+        Files.write(segment(3), third);
+        try (Database database = open()) {
+            database.compact();
+            assertThat(files(Segments.SUFFIX)).isEmpty();
+            assertThat(rows(database)).isEqualTo(IntStream.range(0, 18).boxed().toList());
+        }
+    }
+
+    @Test
+    void aCompactionKeepsRowsWhoseNeighboursAreInOtherSegments() throws IOException {
+        try (Database database = open()) {
+            IntStream.range(0, 20).forEach(i -> write(database, i * 7 % 20, true));
+            database.compact();
+        }
+        assertThat(files(Segments.SUFFIX)).isEmpty();
+        try (Database database = open()) {
+            assertThat(rows(database)).isEqualTo(IntStream.range(0, 20).boxed().toList());
+        }
+    }
+
     private Database open() {
         return new Database(folder, 2 << 20, _ -> {});
     }
