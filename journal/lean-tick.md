@@ -69,9 +69,20 @@ Times are ms in each second for one validator, from one run each on six shared c
 | Questions that ride on ticks (b0a37610) | no fewer packets with 10 validators, and about 4% fewer with 21. Each read waits up to two ticks longer | left out |
 | Sweeps of the peers, 1 ms apart (on the branch `tick-sweeps`) | 10 validators, side by side: the links' thread 74 to 81, and the core thread 95 to 92 | left out |
 
-Compiling sooner is dearer for a cold process. A whole small rehearsal of five cold validators took 213 s of CPU against 154, and 41 s against 35. So rehearsals whose heaps skip the warm-up keep the usual
-thresholds. A real validator that restarts at the close pays that price, and I have not timed it. A fifth of the calls gained less, and a seventieth no more. Lower thresholds for the
+Compiling sooner is dearer for a cold process. A whole small rehearsal of five cold validators took 213 s of CPU against 154, and 41 s against 35. A fifth of the calls gained less, and a seventieth no more. Lower thresholds for the
 optimising compiler alone left it 67 ms of work, and more inlining doubled its work for nothing.
+
+With all code compiled sooner, a restart of every validator at the close took twice as long. A start runs much code only a few hundred times, and the compilers spent their time on that.
+So only `gavel.core` has the lower thresholds. For the restarts, 4 validators with 9,000 bids shared 2 cores of a busy machine. The last two columns are from one run of 4 warm validators,
+each with other flags, in the first minute of 400 bids a second. After that minute their core threads were within 3% of each other.
+
+| compiled sooner | results after the restart, s | CPU of one process until then, s | core thread, ms a second | optimising compiler, ms a second |
+| --- | --- | --- | --- | --- |
+| nothing, in 3.0.0 | 25, 26, 27 | 13 | | |
+| nothing | 30, 28, 28 | 14 | 178 | 103 |
+| everything | 50, 53, 50 | 26 | 138 | 28 |
+| **the core** | 29, 27 | 15 | 138 | 66 |
+| the core, the node and the lanes' messages | 29, 27 | 15 | 146 | 64 |
 
 All but the sweeps then ran against the start (a7487c5e and ecf7d07c), in turn, with 21 validators on 32 cores at 3,000 and 12,000 bids a second. Every bid still needed shares, which took half of the machine.
 

@@ -138,10 +138,8 @@ public record Plan(Path dir, Settings settings, Workload workload) {
         if (peers.isEmpty()) {
             throw new IllegalArgumentException("the plan has no validator on that host");
         }
-        List<String> flags = new ArrayList<>(JvmSizing.flags(
-                peers.size(),
-                entries() / cluster().roster().shards(),
-                settings().jvmFlags()));
+        List<String> flags = new ArrayList<>(
+                JvmSizing.flags(peers.size(), entries() / cluster().roster().shards()));
         flags.addAll(settings.jvmFlags());
         Supervisor supervisor = new Supervisor(folder, peers, flags);
         supervisor.beginEarlyLies(workload());
