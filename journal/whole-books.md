@@ -23,6 +23,7 @@ finishes a book after an outage. Members' receipts are not kept, since the commi
 - **Calling a book "not set" when a cancellation refused its commit.** The commit can be on disks, and `bid again` then places that book. It is unconfirmed.
 - **Hashed lines for all steps of a curve.** A withdrawal from the lot could not stop the first step on its way. That one takes line 1.
 - **Committing without a read.** A book that was held up stood in part beside a later one. A brief read now precedes the commit. A commit that is itself held up is safe, since the later book sees its members.
+- **Waiting only for a slow read.** One that failed at once let a running program commit unread, long before the close. That book is now refused. One that does go unread is planned again if the read before its commit shows a bid that it missed.
 
 A book still cannot clear a line that it has never seen. That needs an entry which withdraws all of an account's earlier lines, in the tally too.
 

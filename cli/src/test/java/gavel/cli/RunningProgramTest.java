@@ -98,6 +98,16 @@ class RunningProgramTest {
     }
 
     @Test
+    void itsBookIsNotSentIfTheReadFailsLongBeforeTheClose() {
+        bids.refresh(Progress.NONE);
+        elsewhere("bid place south 190");
+        List<Wish> book = List.of(wish("north", 50, 500));
+        assertThatThrownBy(() -> player.during(Set.of(Fault.UNREAD), () -> bids.set(book, Consent.NONE, Progress.NONE)))
+                .hasMessageContaining("nothing was sent");
+        chargedOnly("south 190");
+    }
+
+    @Test
     void aBidThatItStoresInAnOutageDoublesNone() {
         assertThat(bids.refresh(Progress.NONE)).isEmpty();
         elsewhere("bid place north 200");

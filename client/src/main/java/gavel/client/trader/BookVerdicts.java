@@ -19,15 +19,19 @@ record BookVerdicts(List<Step> steps, View view, Optional<String> unsure) {
     }
 
     /** Bids that the book does not have, as when another machine set its own at the same moment. */
-    List<String> alerts() {
+    List<Word> others() {
         Set<LineId> planned = steps.stream().map(Verdicts::line).collect(Collectors.toSet());
-        List<Word> others = view.lines()
+        return view.lines()
                 .filter(line -> !planned.contains(line.id()))
                 .flatMap(line -> line.possibleBid().stream())
                 .toList();
+    }
+
+    List<String> alerts() {
+        List<Word> others = others();
         if (!others.isEmpty()) {
             return List.of(
-                    "the account has %d more than the book's bids, the first on %s, since another instruction came at the same time: set the book again"
+                    "the account has %d more than the book's bids, the first on %s, from an instruction that no read had shown: set the book again"
                             .formatted(others.size(), others.getFirst().id.lot()));
         }
         return view.uncommitted(_ -> unsure.isEmpty()).stream().toList();

@@ -70,6 +70,9 @@ final class Command {
     Outcome send(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, false);
         Survey.Reading reading = read.soFar();
+        if (request instanceof Request.Book) {
+            requireReadInGoodTime(read);
+        }
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = Survey.await(read.answer(), LONGER);
@@ -81,7 +84,9 @@ final class Command {
             throw refusal(stored.planned(), reading);
         }
         if (stored.planned().together()) {
-            return new Committing(stored, progress, patience).deliver();
+            Optional<Function<Survey.Reading, Stored>> replan =
+                    reading.shortfall().map(_ -> late -> store(read.auction(), request, late));
+            return new Committing(stored, progress, patience).deliver(replan);
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -138,10 +143,7 @@ final class Command {
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         boolean hasBeenRead = auction.canPlan()
                 && auction.look(view -> view.present().lastRead().isPresent());
-        boolean mayGoUnread = isChange(request)
-                || auction.survey.wasEverWhole()
-                || consent.kinds().contains(Slip.Kind.UNREAD)
-                || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
+        boolean mayGoUnread = isChange(request) || auction.survey.wasEverWhole() || waivesRead();
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
                 ? Survey.await(
                         answer,
@@ -152,6 +154,23 @@ final class Command {
         }
         requireReady(auction, request, reading);
         return new Read(auction, answer, reading);
+    }
+
+    private boolean waivesRead() {
+        return consent.kinds().contains(Slip.Kind.UNREAD)
+                || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
+    }
+
+    /** An earlier read does not show what a book must withdraw. While there is time to give it again, that is the safer way. */
+    private void requireReadInGoodTime(Read read) {
+        Optional<String> doubt = read.soFar().doubt();
+        if (doubt.isPresent()
+                && read.answer().isDone()
+                && !waivesRead()
+                && left(read.auction()).compareTo(NEAR_CLOSE) > 0) {
+            throw nothingSent(
+                    false, "the account's bids could not be read, so a book might leave some standing: " + doubt.get());
+        }
     }
 
     static Duration brief(OwnAuction auction) {
