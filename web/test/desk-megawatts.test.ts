@@ -73,6 +73,28 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
   await see(desk, "Your exposure is 0.00");
 });
 
+test("the TypeScript client calls the cheapest bids unfunded once the exposure exceeds the funds", async () => {
+  const auction = await list("limited", "+1h");
+  const { client } = market;
+  const sealer = market.sealer(auction, "solar", await client.clock());
+  // The exposures are 12 MW at 7.01 for a quarter of an hour, 1 MW of the same rounded up, and 50.00: 72.79 in all.
+  for (const draft of [
+    { lot: 0, line: 1, amountCents: 701n, megawatts: 7 },
+    { lot: 1, line: 1, amountCents: 701n, megawatts: 1 },
+    { lot: 0, line: 2, amountCents: 900n, megawatts: 5 },
+    { lot: 2, line: 1, amountCents: 5000n },
+  ]) {
+    assert.equal((await client.place(sealer.bid({ ...draft, depositCents: 0n }))).type, "acknowledged");
+  }
+  assert.match(await market.bid("solar", auction, "list"), /exposure is 72\.79/);
+  const states = async (cents: bigint) => (await client.lines(sealer, cents)).map(({ state }) => state).join();
+  assert.equal(await states(7279n), "stands,stands,stands,stands");
+  assert.equal(await states(7278n), "stands,unfunded,stands,stands");
+  assert.equal(await states(7102n), "unfunded,unfunded,stands,stands");
+  await client.place(sealer.bid({ lot: 2, line: 2, amountCents: 1n, depositCents: 0n, writeOnly: true }));
+  await assert.rejects(states(7279n), /exposure is not known/);
+});
+
 test("awards have the MW that were won, the clearing price, the delivery and the charge", async () => {
   const desk = await beforeClose("day", 20, async (name, close) => {
     const auction = await list(name, close);

@@ -4,6 +4,7 @@ import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { overLimit } from "./limit.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
@@ -94,7 +95,7 @@ export class Client {
    * The account's lines in the sealer's auction, from a quorum. They cover every entry that had a receipt when this was
    * called, whoever sent it, and what the sealer makes next overrides them.
    *
-   * @param fundsCents what the account's deposits may add up to
+   * @param fundsCents what the account's deposits may add up to, or its exposure under a credit limit
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
     const holdings = await this.time.readWith(() =>
@@ -114,7 +115,23 @@ export class Client {
       return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
     });
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
-    return lineValues(own, fundsCents).map((value) => ({ ...value, state: stateOf(value) }));
+    const values = fundsCents === undefined ? lineValues(own) : await this.funded(sealer.auction, own, fundsCents);
+    return values.map((value) => ({ ...value, state: stateOf(value) }));
+  }
+
+  private async funded(auction: Hex, inRankOrder: OwnEntry[], fundsCents: bigint): Promise<LineValue<OwnEntry>[]> {
+    const { rules, lots } = await this.listing(auction);
+    if (rules?.collateral !== "limit") {
+      return lineValues(inRankOrder, fundsCents);
+    }
+    const withdrawnLots = new Set((await this.auction(auction)).withdrawn);
+    const values = lineValues(inRankOrder);
+    const topsByTie = new Map(values.map(({ tie, top }) => [tie, top]));
+    const bids = inRankOrder
+      .flatMap((entry) => topsByTie.get(entry) ?? [])
+      .filter(({ withdrawal, lot }) => !withdrawal && !withdrawnLots.has(lot));
+    const unfunded = overLimit(bids, fundsCents, lots);
+    return values.map((value) => ({ ...value, unfunded: unfunded.has(value.top) }));
   }
 
   /**
