@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.api.Reason;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,16 @@ class DatingTest {
         assertThat(main.alerts).isEmpty();
         auction.arrive();
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aDatedCopyThatTheCloseRefusesIsNoChangeOfTheTraders() {
+        main.send(Way.NEVER_READ, place("south", 60));
+        View view = main.setting(Way.CONFIRMED).view();
+        LineView line = view.on("south").iterator().next();
+        assertThat(line.all()).hasSize(2);
+        view.present().apply(new Fact.TurnedAway(line.top().orElseThrow().slot, Reason.CLOSED));
+        assertThat(line.bid().orElseThrow().change()).isEmpty();
     }
 
     @Test
