@@ -128,6 +128,28 @@ class MegawattBidsTest {
     }
 
     @Test
+    void theExposureIsNotKnownBesideAnotherMachinesWriteOnlyBid() {
+        list("limit");
+        Client client = venue.client();
+        Bids program = Trader.writeOnly(client, AccountFolder.open(desk))
+                .bids(Futures.await(client.reader().auction("day")));
+        Wish hidden = Wish.of("hour", new Money(2_900), Optional.empty(), "").withQuantity(100);
+        assertThat(program.place(List.of(hidden), false, Progress.NONE)
+                        .caveats()
+                        .alerts())
+                .isEmpty();
+        assertThat(gives(0, "bid list").out()).contains("exposure is 2900.00");
+
+        useBareKey();
+        assertThat(gives(1, "bid list").out()).doesNotContain("exposure is");
+        assertThat(gives(1, "account show").out()).containsPattern("free +not known");
+        assertThat(gives(1, "bid place whole 500").err()).contains("exposure is not known");
+        assertThat(program.statement(Progress.NONE).caveats().excess()).contains(new Money(40_000));
+        gives(0, "bid withdraw hour");
+        assertThat(gives(0, "account show --json").out()).contains("\"free\": \"2500.00\"");
+    }
+
+    @Test
     void aRepricedBookKeepsItsReferencesLinesAndItsTableCanBeSetAgain() {
         list("limit");
         gives(0, "bid set " + venue.file("lot,amount,quantity,reference\nhour,5,1,a\nhour,6,1,b"));

@@ -117,10 +117,13 @@ public final class AccountCommand {
             description = "Show the account's funds. It exits with 1 if its deposits and exposure exceed them.",
             footer = "  gavel account show --account hydro")
     static final class Show extends TraderAction {
-        /** The exposure is the most that the bids under credit limits could be charged, which validators cannot see */
+        /**
+         * The exposure is the most that the bids under credit limits could be charged, which validators cannot see. If the folder
+         * cannot read them all, both it and what is free are missing.
+         */
         record Funds(
                 Balance balance,
-                Money free,
+                Optional<Money> free,
                 Optional<Money> exposure,
                 Optional<Money> excess,
                 Optional<Digest> handedOverTo) {}
@@ -136,10 +139,12 @@ public final class AccountCommand {
                     .reduce((one, other) -> new Money(Math.min(Money.MAX_CENTS, one.cents() + other.cents())));
             Money free = new Money(Math.max(
                     0, balance.free().cents() - exposure.orElse(Money.ZERO).cents()));
+            boolean known =
+                    statements.stream().noneMatch(it -> it.caveats().alerts().contains(Caveats.UNKNOWN_EXPOSURE));
             Funds funds = new Funds(
                     balance,
-                    free,
-                    exposure,
+                    Optional.of(free).filter(_ -> known),
+                    exposure.filter(_ -> known),
                     statements.stream()
                             .flatMap(it -> it.caveats().excess().stream())
                             .findFirst(),
@@ -150,9 +155,9 @@ public final class AccountCommand {
                                 + ", so these figures are old. Ask the exchange for the new cluster file."));
                 out.println(balance.account() + (balance.suspended() ? " (suspended)" : ""));
                 String line = "  %-18s %18s%n";
-                out.printf(line, "free", free);
+                out.printf(line, "free", known ? free : "not known");
                 out.printf(line, "held as deposits", balance.held());
-                exposure.ifPresent(most -> out.printf(line, "exposure", most));
+                funds.exposure().ifPresent(most -> out.printf(line, "exposure", most));
                 funds.excess().ifPresent(excess -> out.printf(line, "overdrawn by", excess));
                 out.printf(line, "charged so far", balance.charged());
                 out.printf(line, "paid out so far", balance.paidOut());
@@ -165,13 +170,14 @@ public final class AccountCommand {
                     .findFirst();
             doubt.ifPresent(
                     why -> note("The bids could not be read, so these figures may be out of date: " + why + "."));
-            if (funds.excess().isEmpty()) {
+            if (!known) {
+                remark(Caveats.UNKNOWN_EXPOSURE);
+            } else if (funds.excess().isEmpty()) {
                 return doubt.isPresent() ? Exit.UNAVAILABLE : freshness;
             }
-            remark(
-                    exposure.isPresent()
-                            ? Caveats.overexposure(funds.excess().get())
-                            : Caveats.overdraft(funds.excess().get()));
+            funds.excess()
+                    .map(exposure.isPresent() || !known ? Caveats::overexposure : Caveats::overdraft)
+                    .ifPresent(this::remark);
             return Exit.FAILED;
         }
 

@@ -13,6 +13,10 @@ import java.util.Optional;
  * @param notes sentences on trouble that changes no answer, such as a cache that could not be written
  */
 public record Caveats(Optional<String> doubt, Optional<Money> excess, List<String> alerts, List<String> notes) {
+    /** The alert for a bid under a credit limit that another machine sealed write-only, or under a key that the folder lacks. */
+    public static final String UNKNOWN_EXPOSURE =
+            "the account's exposure is not known, since this folder cannot read the amounts of some bids. If it exceeds the funds, the cheapest bids will be unfunded: check it on the machine that sealed them";
+
     /** The alert that goes with an excess. */
     public static String overdraft(Money excess) {
         return "the account's deposits exceed its funds by " + excess

@@ -14,8 +14,10 @@ import java.util.function.Function;
  * An account's deposits in all unsettled auctions, against what it has. An exposure under a credit limit counts as a deposit.
  * A charge in one auction comes out of the funds of
  * the others, so the deposits together must fit the least funds that it has in any of them.
+ *
+ * @param holdsMore whether bids with unknown amounts add to an exposure
  */
-record Funds(Money funds, BigInteger heldCents) {
+record Funds(Money funds, BigInteger heldCents, boolean holdsMore) {
     /**
      * @param admissions to the unsettled auctions
      * @param wanted the auction that more may be bid in
@@ -28,14 +30,17 @@ record Funds(Money funds, BigInteger heldCents) {
             Money unseen) {
         BigInteger held = BigInteger.ZERO;
         Money least = Money.MAX;
+        boolean holdsMore = false;
         for (AccountInfo.Admission admission : admissions) {
-            BigInteger cents = words.apply(admission.auction()).heldCents();
+            Words listing = words.apply(admission.auction());
+            BigInteger cents = listing.heldCents();
+            holdsMore |= !listing.unknownExposures().isEmpty();
             held = held.add(cents);
             if (cents.signum() > 0 || wanted.equals(Optional.of(admission.auction()))) {
                 least = Collections.min(List.of(least, admission.funds()));
             }
         }
-        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())));
+        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())), holdsMore);
     }
 
     Optional<Money> excess() {

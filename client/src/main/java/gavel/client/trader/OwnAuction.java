@@ -142,10 +142,13 @@ final class OwnAuction {
 
     /** Call {@link Stores#flush} first, outside the look, for the notes. */
     Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
-        Optional<Money> excess = funds(reading, Optional.empty()).excess().filter(_ -> !info().hasEnded());
+        Funds funds = funds(reading, Optional.empty());
+        Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded());
         List<String> alerts = new ArrayList<>(moreAlerts);
-        excess.map(exposure(view).isPresent() ? Caveats::overexposure : Caveats::overdraft)
-                .ifPresent(alerts::add);
+        excess.map(hasLimit(view) ? Caveats::overexposure : Caveats::overdraft).ifPresent(alerts::add);
+        if (funds.holdsMore() && !info().hasEnded()) {
+            alerts.add(Caveats.UNKNOWN_EXPOSURE);
+        }
         reading.refusal()
                 .ifPresent(refusal ->
                         alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
@@ -168,12 +171,17 @@ final class OwnAuction {
         return new Caveats(doubt, excess, alerts, notes);
     }
 
-    /** Present under a credit limit, until the auction ends. */
+    /** Present under a credit limit, until the auction ends, if the folder can read every amount. */
     Optional<Money> exposure(View view) {
-        return view.present()
-                .terms()
-                .filter(terms -> terms.hasLimit() && !info().hasEnded())
-                .map(_ -> Funds.capped(view.present().heldCents()));
+        return Optional.of(view.present())
+                .filter(words -> hasLimit(view)
+                        && !info().hasEnded()
+                        && words.unknownExposures().isEmpty())
+                .map(words -> Funds.capped(words.heldCents()));
+    }
+
+    private static boolean hasLimit(View view) {
+        return view.present().terms().filter(Terms::hasLimit).isPresent();
     }
 
     private void date(Words listing, List<Word> words, Survey.Reading reading, Moment given) {

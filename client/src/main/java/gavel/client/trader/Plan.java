@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param steps one for each row of the request, in its order, but for rows that have a mistake
  * @param mistakes with any, nothing is sent, whatever the consent
  * @param doubt why it may be out of date, if no quorum could be read
- * @param exposure under a credit limit, the most that the bids in this auction could be charged afterwards
+ * @param exposure under a credit limit, the most that the bids in this auction could be charged afterwards, if that is known
  */
 public record Plan(List<Step> steps, List<String> mistakes, Optional<String> doubt, Optional<Money> exposure) {
     public enum Action {

@@ -334,8 +334,9 @@ final class Planner {
             BigInteger rise = Exposure.rise(view.present(), drafts.values(), together);
             setting.funds().lack(rise, true).ifPresent(lack -> mistake(Optional.empty(), lack));
             exposure = Optional.of(Funds.capped(view.present()
-                    .heldCents()
-                    .add(together ? rise : Exposure.rise(view.present(), drafts.values(), true))));
+                            .heldCents()
+                            .add(together ? rise : Exposure.rise(view.present(), drafts.values(), true))))
+                    .filter(_ -> drafts.keySet().containsAll(view.present().unknownExposures()));
         } else if (view.isOpen()) {
             // A deposit that goes down frees nothing yet, since the close may fall between two changes.
             BigInteger rises = drafts.values().stream()

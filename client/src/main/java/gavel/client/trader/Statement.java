@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param bids one for each line that has had a bid, as it is now
  * @param earlier the amounts that those lines had before in this listing, each replaced or withdrawn
- * @param exposure under a credit limit, the most that these bids could be charged
+ * @param exposure under a credit limit, the most that these bids could be charged, if the folder can read all their amounts
  */
 public record Statement(
         AuctionInfo auction, List<OwnBid> bids, List<OwnBid> earlier, Optional<Money> exposure, Caveats caveats) {

@@ -59,6 +59,7 @@ final class Words {
     // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
     private final Map<LineId, Long> heldCents = new HashMap<>();
     private final Map<String, Long> exposureCents = new HashMap<>();
+    private final Set<LineId> unknownExposures = new HashSet<>();
     private final Set<LineId> changed = new HashSet<>();
     private BigInteger allHeldCents = BigInteger.ZERO;
 
@@ -179,16 +180,27 @@ final class Words {
 
     /** The most that the line can hold, whichever of its entries in doubt arrive. */
     long heldCents(LineId id) {
-        long cents = 0;
+        return possibleTops(id).stream()
+                .mapToLong(word -> word.deposit.cents())
+                .max()
+                .orElse(0);
+    }
+
+    private boolean mayHaveUnreadableBid(LineId id) {
+        return possibleTops(id).stream().anyMatch(word -> !word.isWithdrawal() && word.amount.isEmpty());
+    }
+
+    private List<Word> possibleTops(LineId id) {
+        List<Word> tops = new ArrayList<>(1);
         for (Word word : on(id.lot()).getOrDefault(id.line(), List.of())) {
             if (!word.isVoided() && !word.hasFailed()) {
-                cents = Math.max(cents, word.deposit.cents());
+                tops.add(word);
                 if (word.isProven()) {
                     break;
                 }
             }
         }
-        return cents;
+        return tops;
     }
 
     /** What each of the lot's lines asks for, by the highest of these words that can count. */
@@ -206,6 +218,8 @@ final class Words {
         boolean hasLimit = terms.filter(Terms::hasLimit).isPresent();
         changed.forEach(id -> hold(heldCents, id, hasLimit ? 0 : heldCents(id)));
         if (hasLimit) {
+            changed.forEach(unknownExposures::remove);
+            changed.stream().filter(this::mayHaveUnreadableBid).forEach(unknownExposures::add);
             changed.stream()
                     .map(LineId::lot)
                     .distinct()
@@ -213,6 +227,12 @@ final class Words {
         }
         changed.clear();
         return allHeldCents;
+    }
+
+    /** Under a credit limit, the lines that {@link #heldCents()} leaves out, since the folder cannot read their amounts. */
+    Set<LineId> unknownExposures() {
+        var _ = heldCents();
+        return unknownExposures;
     }
 
     private <K> void hold(Map<K, Long> parts, K part, long cents) {
@@ -320,7 +340,10 @@ final class Words {
             (fresh.isInSet() ? sets.add(fresh) : List.of(fresh)).forEach(this::index);
             return fresh;
         });
-        word.amount = word.amount.or(() -> amount);
+        if (word.amount.isEmpty() && amount.isPresent()) {
+            word.amount = amount;
+            changed.add(word.id);
+        }
         return word;
     }
 

@@ -254,7 +254,7 @@ final class PaperAuction {
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
-                    new Funds(funds, view.present().heldCents()),
+                    new Funds(funds, view.present().heldCents(), false),
                     new Timing(
                             new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
                             moment(timeNs),
