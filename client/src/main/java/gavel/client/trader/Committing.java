@@ -79,7 +79,7 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
     /** A later book that did not see these members overrides only some of them. */
     private void requireNoLaterBook(Entries commit) {
         OwnAuction auction = stored.auction();
-        if (auction.look(view -> view.present().sets().hasBookAfter(commit.revision(0)))) {
+        if (auction.look(view -> view.hasBookAfter(commit.revision(0)))) {
             throw new BookNotSet(true, "a later book was set while this one was on its way");
         }
     }

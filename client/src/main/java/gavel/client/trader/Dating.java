@@ -83,9 +83,7 @@ final class Dating {
         boolean leftOutOfABook = !word.isWithdrawal()
                 && unread.dateNs() != 0
                 && view.line(word.id).above(word).findAny().isEmpty()
-                && view.present()
-                        .sets()
-                        .hasBookAfter(Revision.at(unread.dateNs()).value());
+                && view.hasBookAfter(Revision.at(unread.dateNs()).value());
         if (leftOutOfABook || (unread.twins() > 0 && doubles(word, unread.twins()))) {
             return Optional.of(
                     new Draft(word.id, next, word.mark, Optional.empty(), Money.ZERO, word.reference, origin.dated()));

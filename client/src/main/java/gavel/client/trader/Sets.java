@@ -42,14 +42,6 @@ final class Sets {
         return commits.values();
     }
 
-    /** Whether a book with a higher revision is known to count. It names only the lines that it knew, and was meant to clear all. */
-    boolean hasBookAfter(long revision) {
-        return commits.values().stream()
-                .anyMatch(commit -> commit.isProven()
-                        && commit.precedence.revision() > revision
-                        && !commit.listing.voided().contains(commit.entry.key(0)));
-    }
-
     /** None unless that is the slot of a commit whose set is whole. */
     List<Word> membersOf(Digest commit) {
         return membersByCommit.getOrDefault(commit, List.of());

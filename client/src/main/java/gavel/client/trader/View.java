@@ -200,6 +200,22 @@ final class View {
                                 + " was sent, and is not known to be committed. It does not stand, but may yet if its sender was left unconfirmed: set a book to settle that");
     }
 
+    /** Whether any listing has a book with a higher revision that counts or waits. It names only the lines that it knew, and was meant to clear all. */
+    boolean hasBookAfter(long revision) {
+        return listings.stream()
+                .flatMap(listing -> listing.sets().commits().stream())
+                .filter(commit -> !isBarred(commit) && key.equals(Optional.of(commit.entry.key(0))))
+                .filter(commit -> commit.isProven() || waits(commit))
+                .anyMatch(commit -> commit.precedence.revision() > revision);
+    }
+
+    /** A cancelled listing gives no more receipts, and its book is placed again without one. */
+    private boolean waits(Word commit) {
+        return !counts(commit)
+                && !commit.wasRefusedForItself()
+                && !commit.listing.sets().membersOf(commit.slot).isEmpty();
+    }
+
     /** The lines that have only void words. */
     Stream<LineView> voidLines() {
         return lots().map(this::lot)
