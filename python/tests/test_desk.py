@@ -97,12 +97,19 @@ def test_awards_have_megawatts_deliveries_references_and_charges(market, desk):
     assert standing(auction) == STANDING
 
 
+def test_a_lot_that_is_withdrawn_later_is_listed_so(market, desk):
+    auction = desk.auction(market.list("trip"))
+    assert not any(lot.withdrawn for lot in auction.lots())
+    market.gavel("exchange withdraw-lots trip --border DE>FR")
+    assert auction.lots()[0].withdrawn
+
+
 def test_a_postponed_book_is_not_said_to_stand(market, desk):
     rows = [row | {"deposit": 900} for row in BOOK]
     old = desk.auction(market.list("storm", collateral="deposit"))
     old.set_book(rows)
     market.gavel("exchange cancel storm --reason storm")
-    for read in (old.book, old.awards):
+    for read in (old.withdraw_all, old.book, old.awards):
         with pytest.raises(Cancelled):
             read()
     new = desk.auction(market.list("storm", close="+3h", collateral="deposit"))

@@ -3,13 +3,14 @@
 import math
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from functools import cached_property
 from typing import Any, Literal
 
 from .connection import Connection
-from .errors import BadInput, Cancelled, NeedsAttention, Unavailable, Unconfirmed
+from .errors import BadInput, Cancelled, Declined, NeedsAttention, Unavailable, Unconfirmed
 from .records import Award, Bid, Booked, ListedBid, Lot, Statement, WinningBid
 from .rows import Rows, encode
 
@@ -44,14 +45,14 @@ class Desk:
 
 
 class Auction:
-    """One listing. Its `stage`, and which lots are withdrawn, are as they were when the `Desk` gave it."""
+    """One listing. Its `stage` is as it was when the `Desk` gave it."""
 
     def __init__(self, connection: Connection, info: dict[str, Any]) -> None:
         self.id: str = info["id"]
         self.name: str = info["name"]
         self.stage: str = info["stage"]
         self.close = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=int(info["closeNs"]) // 1000)
-        self._withdrawn = set(info.get("withdrawn", []))
+        self._first_info = info
         self._connection = connection
         self._path = f"auctions/{self.id}/"
 
@@ -59,13 +60,14 @@ class Auction:
         return f"Auction({self.name!r}, {self.stage}, close {self.close.isoformat()})"
 
     def lots(self) -> list[Lot]:
+        withdrawn = set(self._info().get("withdrawn", []))
         return [
             Lot(
                 **_delivery(lot),
                 offered_mw=lot.get("product", {}).get("quantity"),
                 lowest=Decimal(lot["lowest"]),
                 highest=Decimal(lot["highest"]),
-                withdrawn=position in self._withdrawn,
+                withdrawn=position in withdrawn,
             )
             for position, lot in enumerate(self._listing["lots"])
         ]
@@ -77,7 +79,12 @@ class Auction:
         `allow` names the kinds of slip that are meant.
         """
         encoded = encode(rows, lambda lot: self._deliveries.get(lot))
-        answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)})
+        try:
+            answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)})
+        except Declined:
+            with suppress(Declined, Unconfirmed):
+                self._require_held(self._info())
+            raise
         if answer["verdict"] != "confirmed":
             error = NeedsAttention if answer["verdict"] == "needs_attention" else Unconfirmed
             raise error("\n".join(answer["reasons"]))
@@ -128,6 +135,10 @@ class Auction:
                 outage = error
                 time.sleep(max(0, min(_RETRY_S, deadline - time.monotonic())))
         raise TimeoutError(f"the result of {self.name} did not come in time") from outage
+
+    def _info(self) -> dict[str, Any]:
+        listed = self._connection.get("overview")["auctions"]
+        return next((info for info in listed if info["id"] == self.id), self._first_info)
 
     def _require_held(self, info: dict[str, Any]) -> None:
         if info["stage"] == "cancelled":
