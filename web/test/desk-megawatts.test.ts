@@ -93,6 +93,8 @@ test("the TypeScript client calls the cheapest bids unfunded once the exposure e
   assert.equal(await states(7102n), "unfunded,unfunded,stands,stands");
   await client.place(sealer.bid({ lot: 2, line: 2, amountCents: 1n, depositCents: 0n, writeOnly: true }));
   await assert.rejects(states(7279n), /exposure is not known/);
+  await client.place(sealer.withdrawal({ lot: 2, line: 2 }));
+  assert.equal(await states(7279n), "stands,stands,stands,stands,withdrawn");
 });
 
 test("awards have the MW that were won, the clearing price, the delivery and the charge", async () => {

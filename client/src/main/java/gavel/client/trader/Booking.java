@@ -50,6 +50,13 @@ final class Booking {
                 .filter(lot -> planner.unlisted(lot).isEmpty())
                 .forEach(lot -> byLot.putIfAbsent(lot, List.of()));
         byLot.forEach(this::plan);
+        if (members.isEmpty()) {
+            // Only a commit stops an earlier book that is still on its way, and a commit needs a member.
+            planner.setting.terms().listing().lots().stream()
+                    .filter(lot -> planner.unlisted(lot.name()).isEmpty())
+                    .findFirst()
+                    .ifPresent(lot -> withdraw(view.line(new LineId(lot.name(), Line.FIRST))));
+        }
         if (overtaken) {
             planner.mistake(
                     Optional.empty(),
@@ -68,6 +75,7 @@ final class Booking {
     }
 
     private void plan(String lot, List<Integer> rows) {
+        checkReferences(rows);
         Map<Line, Integer> taken = chooseLines(lot, rows);
         Set<Line> lines = new LinkedHashSet<>(taken.keySet());
         view.on(lot).forEach(line -> lines.add(line.id().line()));
@@ -82,6 +90,18 @@ final class Booking {
                 set(line, row);
             } else if (line.isWanted() || !isSettled(line)) {
                 withdraw(line);
+            }
+        }
+    }
+
+    private void checkReferences(List<Integer> rows) {
+        Map<String, Ask> asks = new HashMap<>();
+        for (int row : rows) {
+            Wish wish = wishes.get(row);
+            if (!wish.reference().isEmpty()
+                    && !asks.computeIfAbsent(wish.reference(), _ -> wish.ask()).equals(wish.ask())) {
+                planner.mistake(
+                        wish.row(), wish.mistake("reference", "another bid on this lot has the same reference"));
             }
         }
     }

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param auction where it went, which for a change is the present listing of a postponed auction
  * @param rows one for each step of its plan
- * @param commit the slot whose one receipt proves a whole book. It is empty for other requests, and if an empty book had nothing to withdraw
+ * @param commit the slot whose one receipt proves a whole book. It is empty for other requests, and if the exchange has withdrawn every lot
  */
 public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Optional<Digest> commit) {
     public Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats) {

@@ -58,7 +58,7 @@ class RemaindersTest {
             value = "an entry can withdraw only a line that its sender knows of",
             withExceptions = AssertionError.class)
     void aBookStopsAnEarlierBidThatNoReadShows() {
-        other.send(Way.HELD, place("north", 190));
+        other.send(Way.HELD, place("south", 190));
         main.send(new Request.Book(List.of()));
         auction.arrive();
         assertThat(auction.standing()).isEmpty();
