@@ -86,9 +86,9 @@ class MegawattBidsTest {
         assertThat(gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base --json")
                         .out())
                 .contains("\"line\": \"1\"");
-        assertThat(gives(0, "bid send " + venue.file("lot,amount,quantity,deposit\nhour,5,20,500"))
-                        .err())
-                .contains("other steps, such as 10 MW at 5.00");
+        String step = "lot,amount,quantity,deposit,reference\nhour,5,20,500,";
+        assertThat(gives(2, "bid send " + venue.file(step)).err()).contains("gavel bid set", "--further");
+        gives(0, "bid send " + venue.file(step + "\nhour,5,10,500,base"));
         gives(0, "bid place hour 5 --quantity 30 --deposit 500");
         assertThat(gives(0, "bid place hour 5 --quantity 30 --deposit 500").err())
                 .contains("not placed twice");

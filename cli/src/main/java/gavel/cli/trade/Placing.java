@@ -65,13 +65,6 @@ abstract class Placing extends Sending {
         String summary = "In " + outcome.auction().name() + ", " + BidRow.tally(outcome.bids()) + "." + repeats;
         printTable(outcome, table, new Sent(outcome), summary);
         outcome.rows().stream()
-                .filter(row -> row.step().quantity().isPresent())
-                .flatMap(row -> row.step().beside().stream())
-                .findFirst()
-                .ifPresent(other -> note(
-                        "The file adds to curves that have other steps, such as %s. To replace them, use 'gavel bid set'."
-                                .formatted(BidRow.named(other.amount(), other.quantity(), other.lot()))));
-        outcome.rows().stream()
                 .flatMap(row ->
                         successor(row).map(it -> "Passed over: " + BidRow.named(row.step()) + ", since " + it).stream())
                 .limit(MOST_SHOWN)

@@ -28,6 +28,8 @@ final class Placing {
             "it was given before the postponement, and then replaced or withdrawn. To place it afresh, give it a new reference";
     private static final String MAY_BE_TAKEN_BACK =
             "a bid on this lot was withdrawn or replaced before the postponement, and the folder lacks the key to read it, so it cannot tell whether this is that bid";
+    private static final String BESIDE_STEPS =
+            "your curve on this lot has steps that the file lacks, and they would stand too. To replace them, set the whole book, as with 'gavel bid set'";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** @param deposit empty for any */
@@ -228,9 +230,9 @@ final class Placing {
         }
 
         private void placeFresh(List<Integer> rows) {
-            // A step of a curve joins the others unasked. The first still takes line 1, where a withdrawal finds it
-            // unseen.
             boolean curve = planner.setting.terms().delivery(lot).isPresent();
+            // A step joins its curve unasked, but a file that lacks a standing step is probably a correction.
+            boolean joins = curve && wishes.get(rows.getFirst()).row().isEmpty();
             boolean further = planner.consent.kinds().contains(Slip.Kind.FURTHER);
             // A bid on line 1 that only waits gives way to a new one.
             LineView first = line(Line.FIRST);
@@ -244,7 +246,7 @@ final class Placing {
             others.stream()
                     .filter(line -> !line.isWanted() && line.possibleBid().isPresent())
                     .forEach(line -> carrying.finish(line, line.top().orElseThrow()));
-            if (!further && !curve) {
+            if (!further && !joins) {
                 planner.watch(lot);
             }
             int lowest = Collections.min(
@@ -262,9 +264,12 @@ final class Placing {
             for (int row : rows) {
                 Wish wish = wishes.get(row);
                 boolean sole = row == lowest && firstIsFree && !further && beside.isEmpty();
-                List<Slip> slips = beside.isEmpty() || curve
+                List<Slip> slips = beside.isEmpty() || joins
                         ? List.of()
-                        : List.of(Planner.slip(Slip.Kind.FURTHER, subject, wish.mistake("amount", besideText(shown))));
+                        : List.of(Planner.slip(
+                                Slip.Kind.FURTHER,
+                                subject,
+                                wish.mistake("amount", curve ? BESIDE_STEPS : besideText(shown))));
                 if (!sharesReference(wish, firstIsFree)) {
                     seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
                 }
