@@ -63,4 +63,14 @@ class RemaindersTest {
         auction.arrive();
         assertThat(auction.standing()).isEmpty();
     }
+
+    @Test
+    @ExpectedToFail(value = "so near the close a book goes by the last read", withExceptions = AssertionError.class)
+    void aBookThatGetsNoReadBeforeTheCloseLeavesNoOtherBid() {
+        main.list();
+        other.send(place("south", 190));
+        auction.lastCall();
+        main.send(Way.NEVER_READ, new Request.Book(List.of(PaperAuction.wish("north", 50, ""))));
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }
