@@ -131,7 +131,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
             throw new IllegalArgumentException("the plan has no validator on that host");
         }
         List<String> flags = new ArrayList<>(
-                JvmSizing.flags(peers.size(), entries() / cluster().roster().shards()));
+                JvmSizing.flags(peers.size(), entries() / cluster().roster().shards(), settings().jvmFlags()));
         flags.addAll(settings.jvmFlags());
         Supervisor supervisor = new Supervisor(folder, peers, flags);
         supervisor.beginEarlyLies(workload());

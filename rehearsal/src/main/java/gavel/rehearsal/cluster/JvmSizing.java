@@ -1,4 +1,6 @@
 package gavel.rehearsal.cluster;
+import gavel.node.watch.Warmth;
+import java.util.ArrayList;
 
 import java.util.List;
 import java.util.regex.Matcher;
@@ -6,9 +8,12 @@ import java.util.regex.Pattern;
 
 /** JVM flags that let many validators share this machine. */
 public final class JvmSizing {
-    /** For a ceremony or a handful of bids. With these, 21 validators fit in 3.5 GB. */
+    /** A validator compiles early for the sake of its warm-up, which a small heap skips. */
+private static final String COMPILE_LATE = "-XX:CompileThresholdScaling=1";
+
+/** For a ceremony or a handful of bids. With these, 21 validators fit in 3.5 GB. */
     public static final List<String> SMALLEST = List.of(
-            "-Xmx64m",
+            "-Xmx64m", COMPILE_LATE,
             "-XX:MaxNewSize=21m",
             "-XX:-UseTransparentHugePages",
             "-XX:-UseCompactObjectHeaders",
@@ -29,14 +34,21 @@ public final class JvmSizing {
 
     /** A process that is alone on its machine is left as users run it. */
     public static List<String> flags(int processes, long bidsPerProcess) {
+return flags(processes, bidsPerProcess, List.of());
+}
+
+/** The same for processes that will also get {@code furtherFlags}. */
+public static List<String> flags(int processes, long bidsPerProcess, List<String> furtherFlags) {
         if (processes == 1) {
             return List.of();
         }
         int cores = Runtime.getRuntime().availableProcessors();
-        return List.of(
-                "-Xmx" + heapMb(bidsPerProcess, List.of()) + "m",
+        long heapMb = heapMb(bidsPerProcess, List.of());
+List<String> flags = new ArrayList<>(List.of("-Xmx" + heapMb + "m",
                 // Twice a fair share, because the processes are not all busy at the same moment.
-                "-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, Math.ceilDiv(2 * cores, processes))));
+                "-XX:ActiveProcessorCount=" + Math.min(cores, Math.max(2, Math.ceilDiv(2 * cores, processes)))));
+if (heapMb(bidsPerProcess, furtherFlags) << 20 < Warmth.LEAST_HEAP_BYTES) { flags.add(COMPILE_LATE); }
+return flags;
     }
 
     /** The heap limit of a process that also gets these flags. The JVM takes the last one that it is given. */
