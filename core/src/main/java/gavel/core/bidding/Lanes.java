@@ -254,7 +254,7 @@ public final class Lanes {
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
         if (owner != null && open.getAsBoolean()) {
-            askForVotes(owner.proposer());
+            if (owner.proposer().takeTurnToAskForVotes()) { repair.askForVotes(owner.proposer().id()); }
 
             owner.admission().advance();
             owner.admission().expireWithoutTicks();
@@ -335,9 +335,7 @@ public final class Lanes {
         BatchId lowest = batches.getFirst().batch();
         replica.find(lowest.lane()).ifPresent(lane -> {
             ticks.voter().voteAgain(lane);
-            charge(
-                    sender,
-                    repair.server().sendFrom(sender, List.of(new LaneMessage.Height(lane.id(), lowest.number()))));
+            
             if (lane.height() < lowest.number() - 1) {
                 repair.askCertificates(sender, List.of(new LaneMessage.Height(lane.id(), lane.height() + 1)));
             }
@@ -359,12 +357,7 @@ public final class Lanes {
         ticks.wake();
     }
 
-    private void askForVotes(Proposer proposer) {
-        if (proposer.lacksVotes()) {
-            self.broadcast(new LaneMessage.AskVotes(
-                    replica.auction(), replica.lane(proposer.id()).promises()));
-        }
-    }
+    
 
     private void charge(int peer, int signatures) {
         if (signatures > 0) {

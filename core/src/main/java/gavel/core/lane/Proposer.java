@@ -51,10 +51,12 @@ public final class Proposer {
 
     private final RunningMedian toCertificateNs = new RunningMedian();
     private @Nullable Held top;
+private long askedForVotesNs;
 
     public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
+this.askedForVotesNs = self.host().monotonicNs();
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
     }
 
@@ -81,13 +83,18 @@ public final class Proposer {
                 : 0;
     }
 
-    /** Whether the lowest batch without a certificate has been out for several of the lane's usual rounds. */
-    public boolean lacksVotes() {
-        forgetCertified();
-        return !uncertifiedSinceNs.isEmpty()
-                && self.host().monotonicNs() - uncertifiedSinceNs.getFirst()
-                        > 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
-    }
+    /**
+ * Says true once the lowest batch without a certificate has been out for several of the lane's usual rounds, and again after
+ * each such time. When ticks are merely slow, more questions would only slow them further.
+ */
+public boolean takeTurnToAskForVotes() {
+forgetCertified();
+long nowNs = self.host().monotonicNs();
+long patienceNs = 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
+boolean isDue = !uncertifiedSinceNs.isEmpty() && nowNs - uncertifiedSinceNs.getFirst() > patienceNs && nowNs - askedForVotesNs > patienceNs;
+askedForVotesNs = isDue ? nowNs : askedForVotesNs;
+return isDue;
+}
 
     /**
      * A peer has acked on this certificate, and needs a record as early before it can let it go. Until that is certified

@@ -199,7 +199,7 @@ public final class Replica {
 
     /** Verifies and takes a peer's certificates. It takes none, and says false, if one is forged. */
     public boolean absorb(CertificateBundle bundle) {
-        if (!bundle.verify(self.cluster(), auction, self.shard())) {
+        if (!bundle.verify(self.cluster(), auction, self.shard(), votes::remembers)) {
             return false;
         }
         take(bundle);

@@ -93,7 +93,17 @@ public final class VoteCollector {
         time(votes);
     }
 
-    /** Takes only the time of a list, which anyone may have passed on. */
+    /** Whether this very list has been counted, and so verified. */
+boolean remembers(Votes votes) {
+if (votes.belongsTo(cluster)) {
+for (Counted counted : remembered.get(votes.validator())) {
+if (counted.votes().timeNs() == votes.timeNs() && counted.votes().equals(votes)) { return true; }
+}
+}
+return false;
+}
+
+/** Takes only the time of a list, which anyone may have passed on. */
     void time(Votes votes) {
         latest.merge(votes.validator(), votes, (old, _) -> old.timeNs() >= votes.timeNs() ? old : votes);
     }

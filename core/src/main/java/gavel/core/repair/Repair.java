@@ -29,6 +29,11 @@ import java.util.stream.Collectors;
 public final class Repair {
 
     private static final int FETCHES_PER_LANE = 4;
+private static final int PEERS_ASKED_FOR_OWN_CERTIFICATES = 3;
+
+/** An owner needs three ticks to act on a reminder, which is as large as a whole tick's votes. */
+private static final int ROUNDS_PER_REMINDER = 5;
+
     private static final int ROUNDS_PER_COMPARISON = Timer.COMPARE_TIPS.inStepsOf(Timer.AUCTION_ROUND);
 
     private final Self self;
@@ -39,6 +44,7 @@ public final class Repair {
     private final CertificateServer server;
     private final Set<LaneId> storing = new HashSet<>();
     private final Set<LaneId> pooledThisRound = new HashSet<>();
+private final Map<LaneId, Integer> nextReminderRound = new HashMap<>();
 
     /** As of the last round. What is missing only for a moment is on its way, and is not asked for. */
     private Set<Object> seenBefore = Set.of();
@@ -52,6 +58,7 @@ public final class Repair {
     private Map<LaneId, Integer> heightsBefore = Map.of();
 
     private int comparedWith;
+private int askedForOwn;
     private int rounds;
 
     public Repair(Self self, Replica replica, TickInbox inbox, Runnable onChange) {
@@ -135,7 +142,20 @@ public final class Repair {
         }
     }
 
-    public void askCertificates(int peer, List<LaneMessage.Height> batches) {
+    /**
+ * Has all peers vote again in this process's own lane. One that holds the certificate votes no more, so a few are asked
+ * for that. If all were, reading their answers would take longer than a tick.
+ */
+public void askForVotes(LaneId own) {
+Lane lane = replica.lane(own);
+self.broadcast(new LaneMessage.AskVotes(replica.auction(), lane.promises()));
+for (int i = 0; i < PEERS_ASKED_FOR_OWN_CERTIFICATES; i++) {
+askedForOwn = self.liveness().otherAfter(askedForOwn);
+askCertificates(askedForOwn, List.of(new LaneMessage.Height(own, lane.height() + 1)));
+}
+}
+
+public void askCertificates(int peer, List<LaneMessage.Height> batches) {
         self.send(peer, new LaneMessage.AskCertificates(replica.auction(), batches));
     }
 
@@ -204,7 +224,8 @@ public final class Repair {
                     .filter(claim -> claim.number() <= lane.recorded().height())
                     .flatMap(claim -> lane.certificates().of(claim.number()).stream())
                     .toList();
-            if (isLive(lane.id())) {
+            if (!behindClaims.isEmpty() && isLive(lane.id()) && rounds >= nextReminderRound.getOrDefault(lane.id(), 0)) {
+nextReminderRound.put(lane.id(), rounds + ROUNDS_PER_REMINDER);
                 server.send(lane.id().owner(), behindClaims, true);
             }
         }

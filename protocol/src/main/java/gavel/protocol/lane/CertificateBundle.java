@@ -1,4 +1,5 @@
 package gavel.protocol.lane;
+import java.util.function.Predicate;
 
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
@@ -69,6 +70,11 @@ public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<Ce
     }
 
     public boolean verify(Cluster cluster, Digest auction, int shard) {
+return verify(cluster, auction, shard, _ -> false);
+}
+
+/** The same, without checking again the signatures of the lists that are {@code alreadyVerified}. */
+public boolean verify(Cluster cluster, Digest auction, int shard, Predicate<Votes> alreadyVerified) {
         for (Quorum quorum : quorums) {
             List<Votes> voters = voters(quorum);
             if (!Voice.isQuorum(cluster, voters)
@@ -76,7 +82,8 @@ public record CertificateBundle(List<Votes> votes, List<Quorum> quorums, List<Ce
                 return false;
             }
         }
-        return allPass(cluster, votes, VOTES_AT_ONCE, (list, checks) -> list.check(auction, shard, checks))
+        List<Votes> unverified = votes.stream().filter(alreadyVerified.negate()).toList();
+return allPass(cluster, unverified, VOTES_AT_ONCE, (list, checks) -> list.check(auction, shard, checks))
                 && allPass(
                         cluster,
                         v1,
