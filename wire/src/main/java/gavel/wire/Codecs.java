@@ -39,7 +39,13 @@ final class Codecs {
             in -> utf8(take(in, count(in))),
             (v, out) -> putCounted(((String) v).getBytes(StandardCharsets.UTF_8), out),
             in -> 2 * (Scale.ARRAY + Scale.skip(in, count(in))));
-    private static final Map<Class<?>, Codec> BASIC = Map.of(
+    /** Every vote has such a list, so it has a loop of its own, with no call through a handle for each number. */
+private static final Codec INTS = Codec.of(
+in -> { Integer[] values = new Integer[count(in, Integer.BYTES)]; for (int i = 0; i < values.length; i++) { values[i] = in.getInt(); } return List.of(values); },
+(v, out) -> { Object[] values = ((List<?>) v).toArray(); out.putInt(values.length); for (Object value : values) { out.putInt((int) value); } },
+in -> { int count = count(in, Integer.BYTES); return Scale.LIST + Scale.skip(in, count * Integer.BYTES) + (long) count * (Scale.LIST_SLOT + Scale.OBJECT); });
+
+private static final Map<Class<?>, Codec> BASIC = Map.of(
             int.class, INT,
             Integer.class, boxed(INT),
             long.class, LONG,
@@ -69,7 +75,7 @@ final class Codecs {
         if (type instanceof ParameterizedType generic) {
             Codec element = of(generic.getActualTypeArguments()[0]);
             if (generic.getRawType().equals(List.class)) {
-                return list(element);
+                return generic.getActualTypeArguments()[0].equals(Integer.class) ? INTS : list(element);
             }
             if (generic.getRawType().equals(Optional.class)) {
                 return optional(element);
@@ -128,9 +134,7 @@ final class Codecs {
         Scale[] scales = new Scale[count];
         MethodHandle writer = MethodHandles.empty(INT.writer().type());
         for (int i = count - 1; i >= 0; i--) {
-            Codec codec = components[i].isAnnotationPresent(Added.class)
-                    ? added(components[i])
-                    : of(components[i].getGenericType());
+            Codec codec = component(components[i]);
             MethodHandle getter = LOOKUP.unreflect(components[i].getAccessor()).asType(UNARY);
             types[i] = components[i].getType();
             readers[i] = codec.reader();
@@ -147,7 +151,19 @@ final class Codecs {
         return new Codec(reader, writer, Scale.record(List.of(scales)));
     }
 
-    private static Codec sealed(Class<?> type) {
+    private static Codec component(RecordComponent component) {
+Packed packed = component.getAnnotation(Packed.class);
+if (packed != null) { return packed(packed.value()); }
+return component.isAnnotationPresent(Added.class) ? added(component) : of(component.getGenericType());
+}
+
+private static Codec packed(int size) {
+return Codec.of(in -> take(in, count(in, size) * size),
+(v, out) -> { byte[] bytes = (byte[]) v; out.putInt(bytes.length / size); out.put(bytes); },
+in -> Scale.ARRAY + Scale.skip(in, count(in, size) * size));
+}
+
+private static Codec sealed(Class<?> type) {
         Map<Integer, Codec> byTag = new HashMap<>();
         Map<Class<?>, Integer> tags = new HashMap<>();
         for (Class<?> member : members(type)) {
@@ -247,10 +263,12 @@ final class Codecs {
         return choice;
     }
 
-    /** A count never exceeds the bytes that remain, so a short message cannot ask for a large allocation. */
-    private static int count(ByteBuffer in) {
+    private static int count(ByteBuffer in) { return count(in, 1); }
+
+/** A count never exceeds the bytes that remain, so a short message cannot ask for a large allocation. */
+    private static int count(ByteBuffer in, int leastBytesEach) {
         int count = in.getInt();
-        if (count < 0 || count > in.remaining()) {
+        if (count < 0 || count > in.remaining() / leastBytesEach) {
             throw new MalformedException("a count of " + count + " with " + in.remaining() + " bytes left");
         }
         return count;

@@ -180,8 +180,8 @@ public final class Lane {
     }
 
     public boolean promised(BatchId batch) {
-        return promises.getOrDefault(batch.number(), List.of()).stream()
-                .anyMatch(promise -> promise.batch().equals(batch));
+        for (Promise promise : promises.getOrDefault(batch.number(), List.of())) { if (promise.batch().equals(batch)) { return true; } }
+return false;
     }
 
     /** Lowest first. */
@@ -230,7 +230,7 @@ public final class Lane {
         if (chain.size() < goal()) {
             missing.forEach((number, digest) -> wanted.add(new BatchId(id, number, digest)));
         }
-        promises().stream().map(Promise::batch).filter(this::misses).forEach(wanted::add);
+        for (List<Promise> rivals : promises.values()) { for (Promise promise : rivals) { if (misses(promise.batch())) { wanted.add(promise.batch()); } } }
         return wanted;
     }
 
@@ -359,9 +359,8 @@ public final class Lane {
     }
 
     private Optional<Held> loose(BatchId batch) {
-        return loose.getOrDefault(batch.number(), List.of()).stream()
-                .filter(held -> held.id().equals(batch))
-                .findFirst();
+        for (Held held : loose.getOrDefault(batch.number(), List.of())) { if (held.id().equals(batch)) { return Optional.of(held); } }
+return Optional.empty();
     }
 
     /** The certified digest in this place, if it is known. */

@@ -44,6 +44,7 @@ public final class TickInbox {
     private final Allowances allowances;
     private final List<Arrival> waiting = new ArrayList<>();
     private final int[] weightBySender;
+private int waitingEntries;
 
     public TickInbox(Self self, Auction auction, Replica replica, Allowances allowances) {
         this.self = self;
@@ -55,27 +56,25 @@ public final class TickInbox {
     }
 
     public void add(int sender, LaneMessage.Tick tick) {
-        int weight = VOTES_WEIGHT * tick.votes().size()
-                + tick.batch().map(it -> it.entries().count()).orElse(0);
+        int entries = tick.batch().map(it -> it.entries().count()).orElse(0);
+int weight = VOTES_WEIGHT * tick.votes().size() + entries;
         if (waiting.size() < MOST_WAITING
                 && weightBySender[sender] + weight <= MOST_FROM_A_PEER
                 && (tick.batch().isPresent() || !tick.votes().isEmpty())) {
             waiting.add(new Arrival(sender, tick));
             weightBySender[sender] += weight;
+waitingEntries += entries;
         }
     }
 
     /** Whether it is worth a drain of its own before the tick's. */
     public boolean isHeavy() {
-        int entries = 0;
-        for (Arrival arrival : waiting) {
-            entries += arrival.tick().batch().map(it -> it.entries().count()).orElse(0);
-        }
-        return entries >= self.host().threshold(Threshold.SLICE);
+        return waitingEntries >= self.host().threshold(Threshold.SLICE);
     }
 
     /** Gives all that is sound to the replica. Votes go first, so that a process that is behind finds its window moved. */
     public void drain() {
+if (waiting.isEmpty()) { replica.countVotes(); return; }
         List<Check> checks = new ArrayList<>();
         for (Arrival arrival : waiting) {
             arrival.tick().votes().forEach(list -> checks.add(check(arrival.sender(), list)));
@@ -87,6 +86,7 @@ public final class TickInbox {
                     .ifPresent(batch -> checks.add(check(arrival.sender(), batch)));
         }
         waiting.clear();
+waitingEntries = 0;
         Arrays.fill(weightBySender, 0);
         List<Check> sound = sound(checks);
         sound.stream().filter(Check::isVote).forEach(check -> check.take().run());

@@ -55,7 +55,11 @@ public final class VoteCollector {
     /** Each validator's list with the latest time. */
     private final Map<Integer, Votes> latest = new TreeMap<>();
 
-    private Boots usualBoots;
+    /** A tick's lists nearly all name the same batches, so those are decoded and looked up once. */
+private final List<BatchVotes> lastTallies = new ArrayList<>();
+
+private Votes.@Nullable Batches lastBatches;
+private Boots usualBoots;
     private long floorNs;
 
     VoteCollector(Cluster cluster) {
@@ -76,8 +80,7 @@ public final class VoteCollector {
         }
         Counted counted = new Counted(votes, new ArrayList<>(Votes.MAX_BATCHES));
         own.addLast(counted);
-        for (BatchId batch : votes.batches().ids()) {
-            BatchVotes heard = byBatch.computeIfAbsent(batch, id -> new BatchVotes(id, cluster.size()));
+        for (BatchVotes heard : talliesOf(votes.batches())) {
             Votes before = heard.byValidator[validator];
             // A repeated vote is later, and so of use only if its boots agree with more of the others.
             if (before == null || !before.boots().equals(votes.boots())) {
@@ -93,7 +96,18 @@ public final class VoteCollector {
         time(votes);
     }
 
-    /** Whether this very list has been counted, and so verified. */
+    private List<BatchVotes> talliesOf(Votes.Batches batches) {
+if (!batches.equals(lastBatches)) {
+lastBatches = batches;
+lastTallies.clear();
+for (BatchId batch : batches.ids()) {
+lastTallies.add(byBatch.computeIfAbsent(batch, id -> new BatchVotes(id, cluster.size())));
+}
+}
+return lastTallies;
+}
+
+/** Whether this very list has been counted, and so verified. */
 boolean remembers(Votes votes) {
 if (votes.belongsTo(cluster)) {
 for (Counted counted : remembered.get(votes.validator())) {
@@ -160,10 +174,9 @@ return false;
 
     /** The lists that show the floor to anyone. */
     List<Votes> floorProof() {
-        return latest.values().stream()
-                .sorted(Comparator.comparingLong(Votes::timeNs).reversed())
-                .limit(cluster.overlap())
-                .toList();
+        List<Votes> lists = new ArrayList<>(latest.values());
+lists.sort((one, other) -> Long.compare(other.timeNs(), one.timeNs()));
+return lists.subList(0, Math.min(lists.size(), cluster.overlap()));
     }
 
     /** Nearly all lists have the same boots, and one copy of them is quick to compare. */
@@ -188,6 +201,7 @@ return false;
                 heard.byValidator[votes.validator()] = null;
                 if (--heard.count == 0) {
                     byBatch.remove(heard.batch);
+lastBatches = null;
                 }
             }
         }

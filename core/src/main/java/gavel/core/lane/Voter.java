@@ -213,7 +213,7 @@ public final class Voter {
             }
             if (number > known.voted) {
                 List<Stamp> records = next.get().header().records();
-                if (!records.stream().allMatch(record -> isBacked(lane, record, floorNs))) {
+                if (!areBacked(lane, records, floorNs)) {
                     break;
                 }
                 records.forEach(known.records::add);
@@ -243,7 +243,12 @@ public final class Voter {
                         .orElse(parent.isPresent() || header.first() == 0);
     }
 
-    /** A record can be neither earlier than a true stamp, nor later than an honest clock. */
+    private boolean areBacked(Lane lane, List<Stamp> records, long floorNs) {
+for (Stamp record : records) { if (!isBacked(lane, record, floorNs)) { return false; } }
+return true;
+}
+
+/** A record can be neither earlier than a true stamp, nor later than an honest clock. */
     private boolean isBacked(Lane lane, Stamp record, long floorNs) {
         if (lane.backs(record) && record.stampNs() <= floorNs) {
             return true;

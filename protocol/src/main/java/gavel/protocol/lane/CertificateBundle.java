@@ -1,4 +1,5 @@
 package gavel.protocol.lane;
+import gavel.wire.Wire;
 import java.util.function.Predicate;
 
 import gavel.protocol.Cluster;
@@ -77,8 +78,9 @@ return verify(cluster, auction, shard, _ -> false);
 public boolean verify(Cluster cluster, Digest auction, int shard, Predicate<Votes> alreadyVerified) {
         for (Quorum quorum : quorums) {
             List<Votes> voters = voters(quorum);
+byte[] batch = Wire.encode(quorum.batch());
             if (!Voice.isQuorum(cluster, voters)
-                    || !voters.stream().allMatch(voter -> voter.batches().ids().contains(quorum.batch()))) {
+                    || !voters.stream().allMatch(voter -> voter.batches().has(batch))) {
                 return false;
             }
         }

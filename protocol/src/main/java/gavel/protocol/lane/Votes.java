@@ -1,4 +1,9 @@
 package gavel.protocol.lane;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import gavel.wire.Wire;
+import gavel.wire.Packed;
 
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Checks;
@@ -15,16 +20,58 @@ public record Votes(Batches batches, Vote vote) implements Voice {
     public static final int MAX_BATCHES = 32;
 
     private static final Domain STATEMENT = new Domain("votes");
+private static final int BOOT_AT = Integer.BYTES;
+private static final int NUMBER_AT = 2 * Integer.BYTES;
+private static final int DIGEST_AT = 3 * Integer.BYTES;
+private static final int ID_BYTES = DIGEST_AT + Digest.SIZE;
 
-    public record Batches(List<BatchId> ids) {
-        public Batches {
-            ids = List.copyOf(ids);
-            if (ids.size() > MAX_BATCHES) {
-                throw new IllegalArgumentException("one signature votes for at most " + MAX_BATCHES + " batches");
-            }
-        }
+    /**
+ * A list of batches. A tick's lists are nearly all equal and only one of those is read, so they stay encoded. Never change the bytes.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Batches(@Packed(ID_BYTES) byte[] encoded) {
+public Batches {
+if (encoded.length % ID_BYTES != 0 || encoded.length > MAX_BATCHES * ID_BYTES) {
+throw new IllegalArgumentException("one signature votes for at most " + MAX_BATCHES + " batches");
+}
+ByteBuffer in = ByteBuffer.wrap(encoded);
+for (int at = 0; at < encoded.length; at += ID_BYTES) {
+if (in.getInt(at) < 1 || in.getInt(at + BOOT_AT) < 1 || in.getInt(at + NUMBER_AT) < 1) {
+throw new IllegalArgumentException("a vote names no batch");
+}
+}
+}
 
-        public Digest statement(Digest auction) {
+public Batches(List<BatchId> ids) { this(Wire.concat(ids.toArray())); }
+
+public List<BatchId> ids() {
+ByteBuffer in = ByteBuffer.wrap(encoded);
+List<BatchId> ids = new ArrayList<>(encoded.length / ID_BYTES);
+for (int at = 0; at < encoded.length; at += ID_BYTES) {
+LaneId lane = new LaneId(in.getInt(at), in.getInt(at + BOOT_AT));
+ids.add(new BatchId(lane, in.getInt(at + NUMBER_AT), Digest.read(encoded, at + DIGEST_AT)));
+}
+return ids;
+}
+
+/** Whether it has the id with this encoding. */
+boolean has(byte[] id) {
+for (int at = 0; at < encoded.length; at += ID_BYTES) {
+if (Arrays.equals(encoded, at, at + ID_BYTES, id, 0, id.length)) { return true; }
+}
+return false;
+}
+
+@Override
+public boolean equals(Object other) { return other instanceof Batches that && Arrays.equals(encoded, that.encoded); }
+
+@Override
+public int hashCode() { return Arrays.hashCode(encoded); }
+
+@Override
+public String toString() { return ids().toString(); }
+
+public Digest statement(Digest auction) {
             return STATEMENT.hash(auction, this);
         }
     }

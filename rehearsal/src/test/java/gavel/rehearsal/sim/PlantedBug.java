@@ -96,12 +96,11 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
             bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
                     .in(
                             "core.lane.VoteCollector",
-                            "own.addLast(counted); for (BatchId batch : votes.batches().ids()) {",
+                            "for (BatchId batch : batches.ids()) {",
                             """
-                            own.addLast(counted);
-                            var rivals = new ArrayList<>(votes.batches().ids());
+                            var rivals = new ArrayList<>(batches.ids());
                             byBatch.keySet().stream()
-                                    .filter(it -> votes.batches().ids().stream().anyMatch(id -> id.lane().equals(it.lane()) && id.number() == it.number()))
+                                    .filter(it -> batches.ids().stream().anyMatch(id -> id.lane().equals(it.lane()) && id.number() == it.number()))
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
