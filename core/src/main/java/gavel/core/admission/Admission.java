@@ -97,7 +97,10 @@ public final class Admission {
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
     }
 
-    /** Starts the check of the latest entries, so that this tick's batch can have them. */
+    /** How many entries wait for a batch. */
+public int waiting() { return queue.size(); }
+
+/** Starts the check of the latest entries, so that this tick's batch can have them. */
     public void checkForTick() {
         queue.checkForTick();
     }

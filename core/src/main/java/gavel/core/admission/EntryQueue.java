@@ -95,7 +95,9 @@ final class EntryQueue {
         }
     }
 
-    boolean isEmpty() {
+    int size() { return unchecked.size() + checked.size(); }
+
+boolean isEmpty() {
         return unchecked.isEmpty() && checked.isEmpty();
     }
 

@@ -1,4 +1,5 @@
 package gavel.core.bidding;
+import gavel.core.lane.Waves;
 
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
@@ -39,11 +40,13 @@ final class Ticks implements Ticker.Steps {
     private final Vouchers vouchers;
     private final Checker checker;
     private final Ticker ticker;
-    private final Voter voter;
+    private final Waves waves;
+private final Voter voter;
     private final Meter.Stopwatch watch;
     private Voter.Decision decision = Voter.Decision.NOTHING;
     private @Nullable OwnLane owner;
-    private boolean ended;
+    private boolean proposes;
+private boolean ended;
     private boolean draining;
     private boolean settling;
     private long settledNs;
@@ -75,6 +78,7 @@ final class Ticks implements Ticker.Steps {
         this.watch = self.host().meter().stopwatch();
         this.settledNs = self.host().monotonicNs() - Timer.BETWEEN_SETTLES.ns();
         this.ticker = new Ticker(self, this);
+this.waves = new Waves(self.host(), auction.listing().closeNs());
         this.voter = new Voter(
                 self, replica, auction.listing().closeNs(), auction.hasLines(), stalled::has, this::wakeAfter);
     }
@@ -125,7 +129,8 @@ final class Ticks implements Ticker.Steps {
             watch.lap(TickStep.SIGN);
         }
         if (owner != null) {
-            owner.admission().checkForTick();
+proposes = waves.takeTurn(number, decided, owner.admission().waiting());
+if (proposes) { owner.admission().checkForTick(); }
             watch.lap(TickStep.CHECK);
         }
         if (!decided) {
@@ -141,10 +146,7 @@ final class Ticks implements Ticker.Steps {
 
     /** A proposal promises nothing, so it is made after the sync, and has this process's own vote a tick later. */
     private void send(long number) {
-        long wallNs = self.host().wallNs();
-        Optional<Batch> batch = owner == null || !open.getAsBoolean()
-                ? Optional.empty()
-                : owner.admission().propose(wallNs);
+        Optional<Batch> batch = propose();
         watch.lap(TickStep.PROPOSE);
         boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
         if (speaks) {
@@ -157,7 +159,8 @@ final class Ticks implements Ticker.Steps {
         }
         decision.votes().forEach(replica.votes()::add);
         decision.acks().ifPresent(acks -> receipts.onAcks(self.validator(), acks));
-        if (batch.isPresent() || replica.votes().hasNews()) {
+        boolean heldBack = speaks && owner != null && !proposes;
+if (batch.isPresent() || heldBack || replica.votes().hasNews()) {
             wake();
         }
         if (owner != null && speaks) {
@@ -167,7 +170,13 @@ final class Ticks implements Ticker.Steps {
         ticker.finish(speaks ? OptionalLong.of(number) : OptionalLong.empty());
     }
 
-    void onTick(int sender, LaneMessage.Tick tick) {
+    private Optional<Batch> propose() {
+if (owner == null || !open.getAsBoolean()) { return Optional.empty(); }
+owner.proposer().recordNewCertificates();
+return proposes ? owner.admission().propose(self.host().wallNs()) : Optional.empty();
+}
+
+void onTick(int sender, LaneMessage.Tick tick) {
         tick.acks().ifPresent(acks -> receipts.onAcks(sender, acks));
         inbox.add(sender, tick);
         if (ended) {

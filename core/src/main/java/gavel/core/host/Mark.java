@@ -22,6 +22,8 @@ public enum Mark {
     PROPOSED_A_COPY,
     /** Left entries for a later batch. */
     FILLED_A_BATCH,
+/** Entries waited for the tick in which all owners propose. */
+AWAITED_A_WAVE,
     /** Put off checking entries, because a full batch was waiting. */
     PAUSED_CHECKS,
     /** Refused an entry, because its queue was full. */

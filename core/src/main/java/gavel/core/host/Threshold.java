@@ -27,6 +27,8 @@ public enum Threshold {
     TICK_GATHERING_MS(Timer.TICK_GATHERING.ms()),
     /** How long it waits for that quorum. */
     TICK_PATIENCE_MS(Timer.TICK_PATIENCE.ms()),
+/** From so long before the close, an owner proposes in every tick. */
+WAVES_END_MS(Timer.WAVES_END.ms()),
     /** Chunks whose witnesses' signatures are verified in one job. */
     BELIEVER_JOB(128),
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */

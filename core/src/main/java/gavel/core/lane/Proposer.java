@@ -127,7 +127,6 @@ return isDue;
 
     /** The next batch, unless it would have neither entries nor records. */
     public Optional<Proposal> next(Entries entries, long wallNs) {
-        recordNewCertificates();
         if ((entries.count() == 0 && due.all().isEmpty()) || inFlight() >= Lane.WINDOW / 2) {
             return Optional.empty();
         }
@@ -162,7 +161,8 @@ return isDue;
         return toStampNs.isEmpty() ? BatchHeader.NO_AIM : wallNs + toStampNs.value() + toCertificateNs.value() / 4;
     }
 
-    private void recordNewCertificates() {
+    /** Notes the stamps that the next header will record. Call it in every tick, since the aims go by when it first sees them. */
+public void recordNewCertificates() {
         while (!unrecorded.isEmpty()) {
             Unrecorded batch = unrecorded.getFirst();
             Optional<BatchCertificate> certificate =

@@ -28,7 +28,6 @@ private static final int ID_BYTES = DIGEST_AT + Digest.SIZE;
     /**
  * A list of batches. A tick's lists are nearly all equal and only one of those is read, so they stay encoded. Never change the bytes.
  */
-@SuppressWarnings("ArrayRecordComponent")
 public record Batches(@Packed(ID_BYTES) byte[] encoded) {
 public Batches {
 if (encoded.length % ID_BYTES != 0 || encoded.length > MAX_BATCHES * ID_BYTES) {
