@@ -51,10 +51,16 @@ public sealed interface LaneMessage extends BiddingMessage {
 
     /** Asks for the receiver's tips, which are as high as any batch that it has acked. */
     @Tag(46)
-    record AskTips(Digest auction, long question) implements LaneMessage {}
+    record AskTips(Digest auction, long question) implements LaneMessage {
+@Override
+public boolean mayRide() { return true; }
+}
 
     @Tag(47)
-    record TipsAre(Digest auction, long question, List<Height> heights) implements LaneMessage {}
+    record TipsAre(Digest auction, long question, List<Height> heights) implements LaneMessage {
+@Override
+public boolean mayRide() { return true; }
+}
 
     /**
      * Certificates that the receiver may lack.

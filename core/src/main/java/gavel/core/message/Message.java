@@ -27,7 +27,10 @@ public sealed interface Message
         return false;
     }
 
-    /** Whether a process that is far behind should drop it unread, since what it carries can be fetched more cheaply. */
+    /** Whether it may wait for the next tick, and share its packet. */
+default boolean mayRide() { return false; }
+
+/** Whether a process that is far behind should drop it unread, since what it carries can be fetched more cheaply. */
     default boolean perishable() {
         return false;
     }

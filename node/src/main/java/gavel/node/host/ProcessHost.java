@@ -17,12 +17,27 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The core's world in a real process. */
-public record ProcessHost(
-        CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter, RandomGenerator random)
-        implements Host {
-    public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
-        this(core, pool, network, store, meter, new SecureRandom());
-    }
+public final class ProcessHost implements Host {
+private final CoreThread core;
+private final Workers pool;
+private final Network<Message> network;
+private final Riders riders;
+private final Store store;
+private final Meter meter;
+private final RandomGenerator random = new SecureRandom();
+
+public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
+this.core = core; this.pool = pool; this.network = network; this.riders = new Riders(core, network); this.store = store; this.meter = meter;
+}
+
+@Override
+public Store store() { return store; }
+
+@Override
+public Meter meter() { return meter; }
+
+@Override
+public RandomGenerator random() { return random; }
 
     public static long systemWallNs() {
         Instant now = Instant.now();
@@ -46,11 +61,7 @@ public record ProcessHost(
 
     @Override
     public void send(List<Peer> to, Message message) {
-        network.send(to, message, message.bulk());
-        // Every receipt waits for several ticks in a row, so a tick waits for nothing to share its packet.
-        if (message instanceof LaneMessage.Tick) {
-            network.flush();
-        }
+        riders.send(to, message);
     }
 
     @Override

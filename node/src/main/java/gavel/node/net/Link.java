@@ -110,9 +110,11 @@ final class Link {
         return receiver.inbox();
     }
 
-    /** Queues a frame, or drops it if the queue is full. Returns whether the link has just come to need a flush. */
-    boolean offer(byte[] frame) {
-        outbox.offer(frame);
+    /** Queues a frame, or drops it if the queue is full. */
+void offer(byte[] frame) { outbox.offer(frame); }
+
+/** Returns false if a flush was due already. */
+boolean markForFlush() {
         return !flushDue.getAndSet(true);
     }
 

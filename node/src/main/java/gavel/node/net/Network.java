@@ -64,7 +64,8 @@ public final class Network<M> implements AutoCloseable {
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final Map<Source, Inbox> inboxes = new ConcurrentHashMap<>();
     private final Queue<Link> unflushed = new ConcurrentLinkedQueue<>();
-    private @Nullable Handling handling;
+    private final List<Link> withRiders = new ArrayList<>();
+private @Nullable Handling handling;
 
     /** The receiver runs on {@code receiverThread}, which the peers get in turns. */
     public Network(Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver) {
@@ -100,6 +101,27 @@ public final class Network<M> implements AutoCloseable {
 
     /** Queues a message until the next {@link #flush}. It is encoded once, however many get it. */
     public void send(List<Peer> to, M message, boolean bulk) {
+queue(to, message, bulk, this::flushSoon);
+}
+
+/** Queues a message that leaves with whatever is next sent to the same peer, or after {@link #releaseRiders}. For one thread. */
+public void sendAsRider(List<Peer> to, M message) {
+queue(to, message, false, withRiders::add);
+}
+
+public boolean hasRiders() { return !withRiders.isEmpty(); }
+
+/** Lets them leave at the next {@link #flush}. */
+public void releaseRiders() {
+withRiders.forEach(this::flushSoon);
+withRiders.clear();
+}
+
+private void flushSoon(Link link) {
+if (link.markForFlush()) { unflushed.add(link); }
+}
+
+private void queue(List<Peer> to, M message, boolean bulk, Consumer<Link> onQueued) {
         byte[] frame = null;
         for (Peer peer : to) {
             if (peer.equals(site.self())) {
@@ -113,9 +135,8 @@ public final class Network<M> implements AutoCloseable {
                 continue;
             }
             Link link = link(peer, bulk || frame.length > Link.longestFrame(false));
-            if (link.offer(frame)) {
-                unflushed.add(link);
-            }
+            link.offer(frame);
+onQueued.accept(link);
         }
     }
 
