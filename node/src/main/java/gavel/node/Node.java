@@ -1,4 +1,5 @@
 package gavel.node;
+import gavel.core.host.Timer;
 
 import gavel.core.Validator;
 import gavel.core.host.Host;
@@ -89,6 +90,7 @@ public final class Node implements AutoCloseable {
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
+network.sweepWhile(() -> !monitor.closesWithin(Timer.WAVES_END.duration()));
             this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);

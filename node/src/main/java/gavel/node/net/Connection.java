@@ -123,6 +123,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             silentChecks = 0;
             unread.add((ByteBuf) bytes);
             read();
+link.thread().onRead();
         } else {
             ((ByteBuf) bytes).release();
         }

@@ -1,4 +1,8 @@
 package gavel.node.net;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.LockSupport;
+import io.netty.channel.SingleThreadEventLoop;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,8 +17,12 @@ import java.util.concurrent.TimeUnit;
 
 /** The thread that reads, decodes and writes for all links of one kind. Once it is closed, it ignores new work. */
 final class LinkThread implements Executor {
-    private final EventLoop loop;
+    private static final Duration BETWEEN_SWEEPS = Duration.ofMillis(1);
+
+private final EventLoop loop;
     private volatile boolean closed;
+private volatile @Nullable Thread resting;
+private volatile BooleanSupplier maySweep = () -> false;
 
     LinkThread(String name) {
         loop = new MultiThreadIoEventLoopGroup(
@@ -36,12 +44,29 @@ final class LinkThread implements Executor {
     public void execute(Runnable action) {
         try {
             loop.execute(action);
-        } catch (RejectedExecutionException _) {
+LockSupport.unpark(resting); } catch (RejectedExecutionException _) {
             // The network has closed, and messages may be lost.
         }
     }
 
-    /** Runs {@code action} later, and after the sockets have next been looked at. */
+    /** While this holds, the thread rests after reading, so that one waking serves all the packets that come meanwhile. */
+void sweepWhile(BooleanSupplier condition) { maySweep = condition; }
+
+/** A connection has just been read. */
+void onRead() {
+if (resting == null && maySweep.getAsBoolean()) {
+resting = Thread.currentThread();
+((SingleThreadEventLoop) loop).executeAfterEventLoopIteration(this::rest);
+}
+}
+
+/** Anything to send ends it. */
+private void rest() {
+LockSupport.parkNanos(BETWEEN_SWEEPS.toNanos());
+resting = null;
+}
+
+/** Runs {@code action} later, and after the sockets have next been looked at. */
     void after(Duration delay, Runnable action) {
         if (!closed) {
             var _ = loop.schedule(action, delay.toNanos(), TimeUnit.NANOSECONDS);

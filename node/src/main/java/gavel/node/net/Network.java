@@ -1,4 +1,5 @@
 package gavel.node.net;
+import java.util.function.BooleanSupplier;
 
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
@@ -165,7 +166,10 @@ onQueued.accept(link);
         return held::letGo;
     }
 
-    /** Why there is no connection to a peer, if there is none and that is known. */
+    /** While this holds, urgent messages are read in sweeps, and so may wait a millisecond. */
+public void sweepWhile(BooleanSupplier condition) { sockets.thread(false).sweepWhile(condition); }
+
+/** Why there is no connection to a peer, if there is none and that is known. */
     public Optional<String> problem(Peer peer) {
         return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::problem);
     }
