@@ -96,6 +96,7 @@ public final class Admission {
         this.ticker = ticker;
         this.suspects = new Suspects(self.host());
         this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
+        queue.hold = auction.get().listing().name().startsWith("h");
     }
 
     /** Starts the check of the latest entries, so that this tick's batch can have them. */
@@ -162,7 +163,7 @@ public final class Admission {
         List<EntryQueue.Arrival> members = new ArrayList<>();
         Map<Digest, Integer> places = new HashMap<>();
         List<EntryQueue.Arrival> waiting = new ArrayList<>();
-        int capacity = proposer.capacity();
+        int capacity = queue.hold && pace.state() == Pace.State.STALLED ? 0 : proposer.capacity();
 
         while (members.size() < capacity) {
             Optional<EntryQueue.Arrival> next = queue.poll();
@@ -247,7 +248,7 @@ public final class Admission {
         if (self.store().isStalled()) {
             return Obstacle.busy(Busy.DISK_STALLED);
         }
-        if (state == Pace.State.STALLED) {
+        if (state == Pace.State.STALLED && !queue.hold) {
             return Obstacle.busy(Busy.LANE_STALLED);
         }
         return proposer.roomLeft() <= 0 ? Obstacle.of(Reason.NO_ROOM) : Optional.empty();

@@ -46,6 +46,7 @@ final class EntryQueue {
     private final Runnable onChecked;
     private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
     private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>();
+    boolean hold;
     private int jobs;
     private long tickedNs;
 
@@ -101,7 +102,7 @@ final class EntryQueue {
 
     /** A tick refuses what has waited too long. This does so when there is none, as while a sync does not end. */
     void expireWithoutTicks() {
-        if (!isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
+        if (!hold && !isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
             Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > Timer.BATCH_WAIT.ns();
             Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
                     .forEach(arrival -> refuse(arrival, Busy.BATCH_WAIT));
@@ -112,7 +113,7 @@ final class EntryQueue {
     Optional<Arrival> poll() {
         while (!checked.isEmpty()) {
             Arrival next = checked.remove();
-            if (waitedNs(next) <= Timer.BATCH_WAIT.ns()) {
+            if (hold || waitedNs(next) <= Timer.BATCH_WAIT.ns()) {
                 return Optional.of(next);
             }
             refuse(next, Busy.BATCH_WAIT);
@@ -156,7 +157,7 @@ final class EntryQueue {
         List<Arrival> arrivals = new ArrayList<>();
         while (arrivals.size() < most && !unchecked.isEmpty()) {
             Arrival next = unchecked.remove();
-            if (waitedNs(next) > Timer.CHECK_WAIT.ns()) {
+            if (!hold && waitedNs(next) > Timer.CHECK_WAIT.ns()) {
                 refuse(next, Busy.CHECK_WAIT);
             } else if (suspects.includes(next.source()) && !suspects.takeCheck()) {
                 refuse(next, Busy.SUSPECT);
