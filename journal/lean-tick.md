@@ -67,7 +67,7 @@ Times are ms in each second for one validator, from one run each on six shared c
 | Flat votes | 10 validators, side by side: the links' thread 65 to 62, and the core thread 85 to 87. That is within the noise. The work that it removes is four times as much with 21 | kept |
 | Waves | 10 validators: all threads 246 to 225, and the core thread 94 to 84. With 4 cold validators and ticks delayed by 11 ms, the median went from 75 to 93 ms, and was 72 either way in the last 10 s | kept |
 | Questions that ride on ticks (b0a37610) | no fewer packets with 10 validators, and about 4% fewer with 21. Each read waits up to two ticks longer | left out |
-| Sweeps of the peers, 1 ms apart (on the branch `tick-sweeps`) | 10 validators, side by side: the links' thread 74 to 81, and the core thread 95 to 92 | left out |
+| Sweeps of the peers, 1 ms apart (238a9ed4) | 10 validators, side by side: the links' thread 74 to 81, and the core thread 95 to 92 | left out |
 
 Compiling sooner is dearer for a cold process. A whole small rehearsal of five cold validators took 213 s of CPU against 154, and 41 s against 35. A fifth of the calls gained less, and a seventieth no more. Lower thresholds for the
 optimising compiler alone left it 67 ms of work, and more inlining doubled its work for nothing.
