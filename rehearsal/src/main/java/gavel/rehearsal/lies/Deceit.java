@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.host.Peer;
+import gavel.core.host.Threshold;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import java.time.Duration;
@@ -19,6 +20,11 @@ interface Deceit {
 
     /** Sees the result of one of the core's jobs before the core does. */
     default void worked(Object result) {}
+
+    /** The value that the core goes by. */
+    default int threshold(Threshold threshold, int usual) {
+        return usual;
+    }
 
     /** What the core is told the time is. */
     default long wallNs(long trueNs) {

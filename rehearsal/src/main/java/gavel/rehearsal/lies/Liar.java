@@ -2,6 +2,7 @@ package gavel.rehearsal.lies;
 
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
@@ -72,6 +73,15 @@ public final class Liar extends ForwardingHost {
             deceits.values().forEach(deceit -> deceit.worked(result));
             then.accept(result);
         });
+    }
+
+    @Override
+    public int threshold(Threshold threshold) {
+        int value = host.threshold(threshold);
+        for (Deceit deceit : deceits.values()) {
+            value = deceit.threshold(threshold, value);
+        }
+        return value;
     }
 
     private List<Deceit> all() {

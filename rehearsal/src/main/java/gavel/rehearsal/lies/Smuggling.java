@@ -1,6 +1,7 @@
 package gavel.rehearsal.lies;
 
 import gavel.core.host.Peer;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.protocol.api.Reason;
@@ -18,6 +19,9 @@ final class Smuggling implements Deceit {
     /** The core must have no hook for a liar, so its verdicts on arriving entries are read by name. */
     private static final String VERDICT = "gavel.core.admission.EntryQueue$Verdict";
 
+    /** With jobs this small, a lone entry gets one. Otherwise a core that keeps up checks all on its own thread, unseen. */
+    private static final int SMALL_JOB = 8;
+
     private final Forger forger;
     private @Nullable SmugglersLane lane;
 
@@ -32,6 +36,11 @@ final class Smuggling implements Deceit {
             lane = lane == null ? new SmugglersLane(forger, tick.auction()) : lane;
             lane.hear(tick);
         }
+    }
+
+    @Override
+    public int threshold(Threshold threshold, int usual) {
+        return threshold == Threshold.CHECK_JOB ? SMALL_JOB : usual;
     }
 
     @Override
