@@ -86,6 +86,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [The simulator](simulator.md) | real cryptography, judged from outside, and tested with planted bugs |
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
+| [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |

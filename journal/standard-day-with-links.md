@@ -74,3 +74,6 @@ They say nothing of separate machines, of seven validators gone, of the day of 6
 Later commits were not timed. Two of them may move these figures: b79a76fc compiles only the core sooner, and fdbc84ec bounds the share work that is left for the close.
 
 The next runs should find the cause of the worse rush: this day with `--no-links`, and this day with the load on other machines.
+
+That second run is a question for separate machines: **is the rush worse when the load has cores of its own?** One machine cannot say, because the day fills it.
+The smallest cluster that can is the one of the headline figures, with 21 four-core validators 20 ms apart and 14 such machines for the load.
