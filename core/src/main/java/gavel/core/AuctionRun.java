@@ -66,7 +66,7 @@ final class AuctionRun {
                 shared.heap().room(),
                 advancing::request,
                 this::onCertified);
-        this.closing = new Closing(self, listed.id(), listed.listing().closeNs(), lanes, proof -> {
+        this.closing = new Closing(self, listed.id(), listed.listing(), lanes, proof -> {
             reach(Step.REPORTS);
             shared.submit().accept(new Command.CloseShard(proof));
         });

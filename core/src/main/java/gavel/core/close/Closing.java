@@ -1,11 +1,13 @@
 package gavel.core.close;
 
 import gavel.core.bidding.Lanes;
+import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.message.CloseMessage;
+import gavel.protocol.Listing;
 import gavel.protocol.api.Reason;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
@@ -39,7 +41,7 @@ public final class Closing {
 
     private final Self self;
     private final Digest auction;
-    private final long closeNs;
+    private final Listing listing;
     private final Lanes lanes;
     private final CutMaker cutMaker;
     private final Map<Integer, Report> seals = new TreeMap<>();
@@ -51,10 +53,10 @@ public final class Closing {
     private boolean finished;
     private long reportedNs;
 
-    public Closing(Self self, Digest auction, long closeNs, Lanes lanes, Consumer<CutProof> submit) {
+    public Closing(Self self, Digest auction, Listing listing, Lanes lanes, Consumer<CutProof> submit) {
         this.self = self;
         this.auction = auction;
-        this.closeNs = closeNs;
+        this.listing = listing;
         this.lanes = lanes;
         this.cutMaker = new CutMaker(self, auction, lanes.tips(), submit);
         this.sealed = SEALED.get(self.store(), auction).isPresent();
@@ -63,7 +65,7 @@ public final class Closing {
 
     /** Whether this process may vote in the lanes now. */
     public boolean open() {
-        return self.active() && !sealed && self.host().wallNs() < closeNs;
+        return self.active() && !sealed && self.host().wallNs() < listing.closeNs();
     }
 
     /** Whether this process knows that the validator, which may be its own, has sealed while bidding has no cut. */
@@ -102,6 +104,7 @@ public final class Closing {
             setAlarm();
         } else if (!announced) {
             announced = true;
+            self.closeTimes().reach(listing, Step.SEAL);
             seal();
             self.host().after(lanes.lastVotesWait(), this::reportFirst);
             lanes.end(Reason.CLOSED);
@@ -169,7 +172,7 @@ public final class Closing {
     }
 
     private void setAlarm() {
-        long leftNs = closeNs - self.host().wallNs();
+        long leftNs = listing.closeNs() - self.host().wallNs();
         if (!alarmSet && leftNs < Timer.CLOSE_ALARM.ns()) {
             alarmSet = true;
             self.host().after(Duration.ofNanos(Math.max(leftNs, 1_000)), () -> {
@@ -197,7 +200,10 @@ public final class Closing {
     private void report(Cut claims) {
         reportedNs = self.host().monotonicNs();
         Report report = new Report(claims, self.vote(Report.statement(auction, claims)));
-        self.store().afterSync(() -> self.broadcast(new CloseMessage.Sealed(auction, report)));
+        self.store().afterSync(() -> {
+            self.closeTimes().reach(listing, Step.REPORT);
+            self.broadcast(new CloseMessage.Sealed(auction, report));
+        });
     }
 
     private void seal() {

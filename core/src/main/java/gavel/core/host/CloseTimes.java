@@ -17,16 +17,28 @@ import java.util.stream.Collectors;
 public final class CloseTimes {
     /** In their usual order. The rows are hashed beside the opening. */
     public enum Step {
+        /** It has stopped voting in the lanes. */
+        SEAL,
+        /** It has sent its report. */
+        REPORT,
         /** It has an attested cut of its shard, made from a quorum's reports. */
         REPORTS,
         CLOSE_ENTRY,
         /** It holds every batch in its shard's cut, with the signatures checked. */
         BATCHES,
+        /** It knows which bids in the cut are heads. */
+        HEADS,
         /** It has ranked the cut and hashed the rows. */
         ROWS,
+        /** It has a combination of every chunk. */
+        COMBINED,
         /** It has a quorum's word that its shard's cut is combined. */
         HELD,
         UNLOCK,
+        /** It has opened the blinds. */
+        BLINDS,
+        /** It has opened every head. */
+        KEYS,
         /** It has every amount in its shard's cut. */
         AMOUNTS,
         /** It has signed the result or, outside the first shard, its tally. */
@@ -43,16 +55,30 @@ public final class CloseTimes {
         }
     }
 
-    /** One auction's steps so far, by this process's clock. */
-    public record Times(String auction, long closeNs, Map<Step, Duration> steps) {
+    /**
+     * One auction's steps so far, by this process's clock.
+     *
+     * @param cpu the processor time that the process had used by each
+     */
+    public record Times(String auction, long closeNs, Map<Step, Duration> steps, Map<Step, Duration> cpu) {
         public boolean isOfSameAuction(Times other) {
             return closeNs == other.closeNs && auction.equals(other.auction);
         }
 
+        /** The processor time from the first step to each. */
+        public String cpuMs() {
+            return list(cpu, Collections.min(cpu.values()));
+        }
+
         @Override
         public String toString() {
-            return steps.entrySet().stream()
-                    .map(step -> step.getKey() + " " + step.getValue().toMillis())
+            return list(steps, Duration.ZERO);
+        }
+
+        private static String list(Map<Step, Duration> times, Duration from) {
+            return times.entrySet().stream()
+                    .map(step ->
+                            step.getKey() + " " + step.getValue().minus(from).toMillis())
                     .collect(Collectors.joining(", "));
         }
     }
@@ -82,19 +108,29 @@ public final class CloseTimes {
     /** Notes the time, unless this step has one. */
     public void reach(Listing listing, Step step) {
         List<Times> next = new ArrayList<>(recent);
-        Times blank = new Times(listing.name(), listing.closeNs(), Map.of());
+        Times blank = new Times(listing.name(), listing.closeNs(), Map.of(), Map.of());
         Times known = next.stream().filter(blank::isOfSameAuction).findFirst().orElse(blank);
         if (known.steps().containsKey(step)) {
             return;
         }
-        Map<Step, Duration> steps = new EnumMap<>(Step.class);
-        steps.putAll(known.steps());
-        steps.put(step, Duration.ofNanos(host.wallNs() - listing.closeNs()));
+
         if (known.steps().isEmpty()) {
             next.add(known);
         }
-        next.set(next.indexOf(known), new Times(known.auction(), known.closeNs(), Collections.unmodifiableMap(steps)));
+        next.set(
+                next.indexOf(known),
+                new Times(
+                        known.auction(),
+                        known.closeNs(),
+                        with(known.steps(), step, host.wallNs() - listing.closeNs()),
+                        with(known.cpu(), step, host.cpuNs())));
         next.sort(Comparator.comparingLong(Times::closeNs));
         recent = List.copyOf(next.subList(Math.max(0, next.size() - KEPT), next.size()));
+    }
+
+    private static Map<Step, Duration> with(Map<Step, Duration> times, Step step, long timeNs) {
+        Map<Step, Duration> more = new EnumMap<>(Map.of(step, Duration.ofNanos(timeNs)));
+        more.putAll(times);
+        return Collections.unmodifiableMap(more);
     }
 }

@@ -28,6 +28,11 @@ public interface Host {
     /** For measuring waits. It never goes back. */
     long monotonicNs();
 
+    /** The processor time that this process has used. It is only for reports. */
+    default long cpuNs() {
+        return 0;
+    }
+
     /** Runs {@code action} once, no sooner than {@code delay} and after the events that are already waiting. */
     void after(Duration delay, Runnable action);
 

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.Host.Priority;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -30,9 +31,11 @@ import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.Opened;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +79,7 @@ public final class Opening {
     private final Witnesses witnesses;
     private final Unblinder unblinder;
     private final Follower follower;
+    private final Set<Step> reached = EnumSet.noneOf(Step.class);
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
     private boolean finished;
@@ -344,6 +348,10 @@ public final class Opening {
 
     /** Votes or hands over the amounts if that was the last chunk, and keeps the timer going while it is needed. */
     private void conclude() {
+        reach(Step.HEADS, parts.finder().isFinal());
+        reach(Step.COMBINED, parts.chunks().allHeld());
+        reach(Step.BLINDS, parts.blinds().open().isPresent());
+        reach(Step.KEYS, parts.chunks().allOpen());
         unlocker.advance();
         if (purpose == Purpose.AMOUNTS) {
             follower.advance().ifPresent(all -> {
@@ -365,6 +373,12 @@ public final class Opening {
         if (!ticking && isWaiting()) {
             ticking = true;
             self.repeat(Timer.OPENING_ROUND.duration(), this::tick);
+        }
+    }
+
+    private void reach(Step step, boolean isReached) {
+        if (isReached && !parts.turns().settled() && reached.add(step)) {
+            self.closeTimes().reach(auction.listing(), step);
         }
     }
 

@@ -3,7 +3,6 @@ package gavel.core.bidding;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.ALL;
 import static gavel.core.bidding.Batches.AUCTION;
-import static gavel.core.bidding.Batches.CLOSE_MS;
 import static gavel.core.bidding.Batches.CLUSTER;
 import static gavel.core.bidding.Batches.FUNDS;
 import static gavel.core.bidding.Batches.LANE;
@@ -127,7 +126,7 @@ public final class Bench {
         orders.forEach(this::log);
         auction = ledger.auction(AUCTION).orElseThrow();
         lanes = new Lanes(self, () -> auction, this::isOpen, this::heldCents, heap, room, () -> {}, this::onCertified);
-        closing = new Closing(self, AUCTION, ns(CLOSE_MS), lanes, cutsSubmitted::add);
+        closing = new Closing(self, AUCTION, LISTING, lanes, cutsSubmitted::add);
         lanes.inheritance().inherit(memories);
         self.activate();
         self.repeat(Duration.ofMillis(100), () -> {

@@ -82,7 +82,7 @@ class SwollenCloseTest {
                             (to, message) -> send(number, to.validator(), message)));
             self.learnBoot(number, 1);
             lanes = new Lanes(self, () -> auction, () -> false, _ -> 0, this, new Room(), () -> {}, this::onCertified);
-            closing = new Closing(self, id, listing.closeNs(), lanes, attested::add);
+            closing = new Closing(self, id, listing, lanes, attested::add);
             lanes.inheritance().inherit(Map.of(1, mostClaims(number)));
             self.activate();
             self.repeat(Duration.ofMillis(100), () -> {

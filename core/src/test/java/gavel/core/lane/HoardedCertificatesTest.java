@@ -191,7 +191,8 @@ class HoardedCertificatesTest {
         Cut claims = new Cut(IntStream.rangeClosed(1, points)
                 .mapToObj(number -> new Tip(LANE, number, Digest.ZERO, number))
                 .toList());
-        Closing closing = new Closing(largest.self(1, new ManualHost()), AUCTION, ns(CLOSE_MS), bench.lanes, _ -> {});
+        Closing closing =
+                new Closing(largest.self(1, new ManualHost()), AUCTION, bench.auction.listing(), bench.lanes, _ -> {});
 
         closing.onSealed(2, new Report(claims, largest.vote(2, Report.statement(AUCTION, claims), 0)));
         assertThat(closing.hasSealed(2)).isTrue();

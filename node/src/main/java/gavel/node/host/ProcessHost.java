@@ -1,5 +1,6 @@
 package gavel.node.host;
 
+import com.sun.management.OperatingSystemMXBean;
 import gavel.core.host.Host;
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
@@ -7,6 +8,7 @@ import gavel.core.host.Store;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.Network;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +22,9 @@ import java.util.random.RandomGenerator;
 public record ProcessHost(
         CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter, RandomGenerator random)
         implements Host {
+    private static final OperatingSystemMXBean SYSTEM =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
     public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
         this(core, pool, network, store, meter, new SecureRandom());
     }
@@ -37,6 +42,11 @@ public record ProcessHost(
     @Override
     public long monotonicNs() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long cpuNs() {
+        return SYSTEM.getProcessCpuTime();
     }
 
     @Override

@@ -168,6 +168,7 @@ public final class Monitor {
         for (CloseTimes.Times times : settled) {
             if (loggedTimes.stream().noneMatch(times::isOfSameAuction)) {
                 log.info("auction {} is settled; ms after the close: {}", times.auction(), times);
+                log.info("auction {}: ms of processor time until each step: {}", times.auction(), times.cpuMs());
             }
         }
         loggedTimes = settled;

@@ -53,6 +53,11 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
+    public long cpuNs() {
+        return host.cpuNs();
+    }
+
+    @Override
     public int spareWorkers() {
         return host.spareWorkers();
     }
