@@ -15,6 +15,7 @@ import gavel.node.keys.KeyFolder;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Incoming;
 import gavel.node.net.Network;
+import gavel.node.net.Protocols;
 import gavel.node.net.Site;
 import gavel.node.net.SocketWatcher;
 import gavel.node.store.DataFolder;
@@ -151,11 +152,26 @@ public final class Node implements AutoCloseable {
             SocketWatcher sockets,
             Predicate<Incoming> requests)
             throws IOException {
+        return open(config, site -> site.watchedBy(sockets), wrap, inbound, requests);
+    }
+
+    /** Starts as a build that speaks these versions would. */
+    static Node start(NodeConfig config, Protocols protocols) throws IOException {
+        return open(config, site -> site.speaking(protocols), UnaryOperator.identity(), (_, _) -> true, _ -> true);
+    }
+
+    private static Node open(
+            NodeConfig config,
+            UnaryOperator<Site> adjust,
+            UnaryOperator<Host> wrap,
+            BiPredicate<Peer, Message> inbound,
+            Predicate<Incoming> requests)
+            throws IOException {
         Group.warmUp();
         Seat seat = Seat.read(config);
         Jvm.whyNoVectors().ifPresent(seat.site().log(Node.class)::warn);
         return new Node(
-                new Seat(seat.cluster(), seat.site().watchedBy(sockets), seat.identity(), seat.share()),
+                new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share()),
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self()),
                 wrap,
                 inbound,

@@ -21,17 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way,
- * which says which of its processes. If they agree, a {@link Connection} takes over.
+ * which says which of its processes, and what {@link Protocols} it speaks. If they agree, a {@link Connection} takes over.
  */
 public final class Greeting extends ByteToMessageDecoder {
-    /** Changes when an older release could not understand this one's messages. */
-    public static final int PROTOCOL_VERSION = 5;
-
     /** Long, because a whole cluster may be starting on one small machine. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-    public record Hello(int version, Digest purpose, int shard, boolean bulk) {
-        static final int SIZE = 4 + Digest.SIZE + 4 + 1;
+    /** No later release may change this. Releases before 4.0.0 speak one version, and their hello lacks the last field. */
+    public record Hello(int newest, Digest purpose, int shard, boolean bulk, int oldest) {
+        static final int SIZE = 4 + Digest.SIZE + 4 + 1 + 4;
+        static final int WHOLE_FROM_VERSION = 5;
     }
 
     private final Site site;
@@ -65,8 +64,12 @@ public final class Greeting extends ByteToMessageDecoder {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            Hello hello =
-                    new Hello(PROTOCOL_VERSION, site.purpose(), site.self().shard(), isBulkAttempt());
+            Hello hello = new Hello(
+                    site.protocols().newest(),
+                    site.purpose(),
+                    site.self().shard(),
+                    isBulkAttempt(),
+                    site.protocols().oldest());
             var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
         }
         super.userEventTriggered(context, event);
@@ -76,9 +79,10 @@ public final class Greeting extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws IOException {
         if (failed) {
             in.skipBytes(in.readableBytes());
-        } else if (!ended && in.readableBytes() >= Hello.SIZE) {
+        } else if (!ended && hasHello(in)) {
             Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(Hello.SIZE)));
             Peer peer = new Peer(validator(context), hello.shard());
+            int protocol = agreeWith(new Protocols(hello.oldest(), hello.newest()));
             check(hello, peer);
             ended = true;
             Link link = attempt != null ? attempt.link() : sockets.link(peer, hello.bulk());
@@ -89,7 +93,7 @@ public final class Greeting extends ByteToMessageDecoder {
                 Connection connection =
                         new Connection(context.channel(), link, Duration.ofNanos(System.nanoTime() - beganNs));
                 context.pipeline().addLast(connection);
-                link.connected(connection);
+                link.connected(connection, protocol);
                 // This passes on whatever came after the hello.
                 context.pipeline().remove(this);
             });
@@ -128,11 +132,26 @@ public final class Greeting extends ByteToMessageDecoder {
                 .orElseThrow();
     }
 
-    private void check(Hello hello, Peer peer) throws ProtocolException {
-        if (hello.version() != PROTOCOL_VERSION) {
-            throw new ProtocolException(
-                    "it speaks protocol %d, and this release speaks %d".formatted(hello.version(), PROTOCOL_VERSION));
+    private boolean hasHello(ByteBuf in) throws ProtocolException {
+        if (in.readableBytes() < Integer.BYTES) {
+            return false;
         }
+        int newest = in.getInt(in.readerIndex());
+        if (newest < Hello.WHOLE_FROM_VERSION) {
+            throw refusal(new Protocols(newest, newest));
+        }
+        return in.readableBytes() >= Hello.SIZE;
+    }
+
+    private int agreeWith(Protocols offered) throws ProtocolException {
+        return site.protocols().agreeWith(offered).orElseThrow(() -> refusal(offered));
+    }
+
+    private ProtocolException refusal(Protocols offered) {
+        return new ProtocolException("it speaks %s, and this release speaks %s".formatted(offered, site.protocols()));
+    }
+
+    private void check(Hello hello, Peer peer) throws ProtocolException {
         if (!hello.purpose().equals(site.purpose())) {
             throw new ProtocolException("it is in another cluster or ceremony");
         }

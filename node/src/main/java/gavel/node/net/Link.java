@@ -68,6 +68,7 @@ final class Link {
     private final List<Connection> connections = new ArrayList<>();
 
     private volatile @Nullable String problem;
+    private volatile Optional<Integer> protocol = Optional.empty();
     private long expectedNumber;
     private int checksUnconfirmed;
     private long checksSinceFrame;
@@ -174,7 +175,8 @@ final class Link {
         }
     }
 
-    void connected(Connection connection) {
+    void connected(Connection connection, int agreedProtocol) {
+        protocol = Optional.of(agreedProtocol);
         connections.add(connection);
         if (connections.size() > 2) {
             connections.getFirst().close("a newer connection has replaced it");
@@ -248,6 +250,10 @@ final class Link {
 
     Optional<String> problem() {
         return Optional.ofNullable(problem);
+    }
+
+    Optional<Integer> protocol() {
+        return protocol;
     }
 
     long queuedBytes() {

@@ -149,6 +149,15 @@ public final class Network<M> implements AutoCloseable {
         return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::problem);
     }
 
+    public Protocols protocols() {
+        return site.protocols();
+    }
+
+    /** The version that was last agreed with a peer, if it has ever been connected. */
+    public Optional<Integer> protocol(Peer peer) {
+        return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::protocol);
+    }
+
     public long queuedBytes() {
         return links.values().stream().mapToLong(Link::queuedBytes).sum();
     }

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  * @param purpose the cluster or ceremony that both ends of a connection must be in
  * @param listen the local address to listen on, if not the default
  * @param logs where what happens here is told
+ * @param protocols the versions that it offers its peers
  * @param watcher sees every connection, of peers and of clients
  */
 public record Site(
@@ -25,10 +26,11 @@ public record Site(
         Digest purpose,
         Optional<String> listen,
         ILoggerFactory logs,
+        Protocols protocols,
         SocketWatcher watcher) {
     public Site(
             Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen, ILoggerFactory logs) {
-        this(roster, self, tls, purpose, listen, logs, SocketWatcher.NONE);
+        this(roster, self, tls, purpose, listen, logs, Protocols.OF_THIS_BUILD, SocketWatcher.NONE);
     }
 
     public Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
@@ -36,7 +38,11 @@ public record Site(
     }
 
     public Site watchedBy(SocketWatcher other) {
-        return new Site(roster, self, tls, purpose, listen, logs, other);
+        return new Site(roster, self, tls, purpose, listen, logs, protocols, other);
+    }
+
+    public Site speaking(Protocols other) {
+        return new Site(roster, self, tls, purpose, listen, logs, other, watcher);
     }
 
     public Logger log(Class<?> writer) {

@@ -7,7 +7,7 @@ import gavel.node.Jvm;
 import gavel.node.NodeConfig;
 import gavel.node.Release;
 import gavel.node.keys.KeyFolder;
-import gavel.node.net.Greeting;
+import gavel.node.net.Protocols;
 import gavel.node.store.DiskStore;
 import gavel.node.watch.Finding.Level;
 import gavel.protocol.Cluster;
@@ -291,7 +291,10 @@ public final class Doctor {
             // Another protocol is no firewall's fault, and has its own finding.
             String cutOff = names(
                     others,
-                    peer -> peer.health().protocol() == health.protocol()
+                    peer -> peer.health()
+                                    .protocols()
+                                    .agreeWith(health.protocols())
+                                    .isPresent()
                             && (!hears(health, peer.validator()) || !hears(peer.health(), self.validator())));
             if (!cutOff.isEmpty()) {
                 find(
@@ -346,10 +349,20 @@ public final class Doctor {
     }
 
     private void checkVersions(List<Probe> all) {
-        String foreign = names(all, peer -> peer.health().protocol() != Greeting.PROTOCOL_VERSION);
+        String foreign = names(
+                all,
+                peer -> peer.health()
+                        .protocols()
+                        .agreeWith(Protocols.OF_THIS_BUILD)
+                        .isEmpty());
         String different = names(all, peer -> !peer.health().release().equals(Release.VERSION));
         if (!foreign.isEmpty()) {
-            find("versions", Level.FAIL, "protocol %d is not spoken by %s", Greeting.PROTOCOL_VERSION, foreign);
+            find(
+                    "versions",
+                    Level.FAIL,
+                    "this release speaks %s, and has no version in common with %s",
+                    Protocols.OF_THIS_BUILD,
+                    foreign);
         } else if (!different.isEmpty()) {
             find("versions", Level.WARN, "a release other than %s is run by %s", Release.VERSION, different);
         } else {

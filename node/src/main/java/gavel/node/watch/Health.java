@@ -4,8 +4,8 @@ import gavel.core.Validator;
 import gavel.core.host.Liveness;
 import gavel.core.host.Self;
 import gavel.node.Release;
-import gavel.node.net.Greeting;
 import gavel.node.net.Network;
+import gavel.node.net.Protocols;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 /**
  * What one process says of itself. It is public, so it says nothing of bids or accounts.
  *
+ * @param protocol the newest version that it speaks with its peers
+ * @param oldestProtocol absent in a release before 4.0.0, which speaks only one
  * @param active whether it has finished recovery
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 public record Health(
         String release,
         int protocol,
+        Optional<Integer> oldestProtocol,
         Digest cluster,
         int validator,
         int shard,
@@ -56,8 +59,9 @@ public record Health(
     static final String STALLED = "has waited over %d s for its disk, and counts as down until the disk answers"
             .formatted(DiskStore.STALLED.toSeconds());
 
-    /** Another process of the shard, with the reason if there is no connection to it. */
-    public record Neighbour(int validator, boolean alive, boolean voting, Optional<String> problem) {}
+    /** Another process of the shard, with the version last agreed, and the reason if there is no connection to it. */
+    public record Neighbour(
+            int validator, boolean alive, boolean voting, Optional<Integer> protocol, Optional<String> problem) {}
 
     /** Runs on the core thread. */
     static Health of(Validator validator, Network<?> network, Uplinks uplinks, Warmth warmth) {
@@ -70,11 +74,13 @@ public record Health(
                         other,
                         liveness.alive(other),
                         voting.contains(other),
+                        network.protocol(self.shardPeers().get(other - 1)),
                         network.problem(self.shardPeers().get(other - 1))))
                 .toList();
         return new Health(
                 Release.VERSION,
-                Greeting.PROTOCOL_VERSION,
+                network.protocols().newest(),
+                Optional.of(network.protocols().oldest()),
                 self.cluster().id(),
                 self.validator(),
                 self.shard(),
@@ -125,6 +131,10 @@ public record Health(
                 .flatMap(health -> health.unreachedShards.stream())
                 .filter(above -> shard.stream().allMatch(health -> health.unreachedShards.contains(above)))
                 .findFirst();
+    }
+
+    Protocols protocols() {
+        return new Protocols(oldestProtocol.orElse(protocol), protocol);
     }
 
     public boolean skewed() {

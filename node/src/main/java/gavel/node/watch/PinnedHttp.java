@@ -68,7 +68,7 @@ record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<Http
     }
 
     <T> T get(String path, Class<T> type) throws IOException {
-        return Json.decode(type, get(path));
+        return Json.decodeKnown(type, get(path));
     }
 
     private PinnedHttp tried() {

@@ -24,6 +24,7 @@ class HealthTest {
         Health health = new Health(
                 "1",
                 1,
+                Optional.empty(),
                 Digest.ZERO,
                 1,
                 0,

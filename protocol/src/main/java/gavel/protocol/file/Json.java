@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
@@ -88,8 +89,17 @@ public final class Json {
 
     /** Throws {@link MalformedException}, which says where the JSON is wrong. */
     public static <T> T decode(Class<T> type, byte[] json) {
+        return read(MAPPER.reader(), type, json);
+    }
+
+    /** The same for what a later release may have written. It passes over fields that this one does not know. */
+    public static <T> T decodeKnown(Class<T> type, byte[] json) {
+        return read(MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), type, json);
+    }
+
+    private static <T> T read(ObjectReader reader, Class<T> type, byte[] json) {
         try {
-            return present(MAPPER.readValue(json, type));
+            return present(reader.readValue(json, type));
         } catch (JsonProcessingException e) {
             throw malformed(e);
         } catch (IOException e) {
