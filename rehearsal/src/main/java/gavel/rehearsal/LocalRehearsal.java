@@ -14,6 +14,7 @@ import gavel.rehearsal.cluster.Supervisor;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.load.DayClock;
 import gavel.rehearsal.load.LoadHost;
+import gavel.rehearsal.load.Muster;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.workload.Fault;
 import gavel.rehearsal.workload.Workload;
@@ -49,7 +50,7 @@ public final class LocalRehearsal {
             Consumer<String> progress)
             throws Exception {
         try (ScratchFolder work = new ScratchFolder(scratch)) {
-            Plan.Choices choices = new Plan.Choices(shards, 1, ownConnections, noLinks, CLOCK_SLACK_MS, jvmFlags);
+            Plan.Choices choices = new Plan.Choices(shards, 1, 1, ownConnections, noLinks, CLOCK_SLACK_MS, jvmFlags);
             Plan plan = Plan.create(workload, work.dir().resolve("plan"), choices, Addresses.loopback());
             requireRoom(room, plan, shards, progress);
             Files.createDirectories(out);
@@ -86,7 +87,7 @@ public final class LocalRehearsal {
         try (Parts parts = new Parts(plan, progress);
                 LoadHost load = parts.loadHost(0)) {
             supervisor.await("the validators", parts.observer()::allReady);
-            parts.enrol();
+            parts.enrol(Muster.WARM_WITHIN);
             load.connect();
             Listing listing = parts.list(Optional.empty());
             DayClock clock = new DayClock(listing.closeNs());
@@ -109,7 +110,7 @@ public final class LocalRehearsal {
             progress.accept("Writing and checking the record.");
             record.write(out);
             Fault.write(out.resolve("faults.csv"), faults.resolved());
-            Verdict verdict = Parts.merge(plan, List.of(parts.check(0, load, record, faults)), List.of(host));
+            Verdict verdict = Reports.merge(plan, List.of(parts.check(0, load, record, faults)), List.of(host));
             JsonFiles.write(out.resolve("summary.json"), verdict);
             return verdict;
         }

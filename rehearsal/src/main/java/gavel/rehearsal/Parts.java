@@ -2,12 +2,12 @@ package gavel.rehearsal;
 
 import gavel.client.Times;
 import gavel.core.host.Peer;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.rehearsal.check.Findings;
 import gavel.rehearsal.check.SliceCheck;
 import gavel.rehearsal.check.Timeline;
-import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.FaultPlan;
 import gavel.rehearsal.cluster.Folders;
@@ -19,13 +19,13 @@ import gavel.rehearsal.load.EarlierAuction;
 import gavel.rehearsal.load.GreedyAccounts;
 import gavel.rehearsal.load.ListingWatch;
 import gavel.rehearsal.load.LoadHost;
+import gavel.rehearsal.load.Muster;
 import gavel.rehearsal.load.Observer;
 import gavel.rehearsal.load.SealingRate;
 import gavel.rehearsal.load.Strangers;
 import gavel.rehearsal.load.Traders;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.Usage;
-import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Fault;
 import gavel.rehearsal.workload.LotRow;
 import gavel.wire.Digest;
@@ -34,7 +34,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,27 +42,24 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The parts of a rehearsal. Separate machines run one each, and {@link LocalRehearsal} runs them all on one. */
 public final class Parts implements AutoCloseable {
-    /** The name of the one auction that a rehearsal lists. */
     private static final String AUCTION = "rehearsal";
-
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
     /** The whole log stays beside the data. */
     private static final int REPORTED_LOG_BYTES = 32 << 10;
 
     private final Plan plan;
+    private final String auction;
     private final Cluster cluster;
     private final Traders traders;
     private final Observer observer;
     private final Consumer<String> progress;
 
     /** What a load host hands back. */
-    public record LoadReport(int slice, List<Fault> faults, Findings findings) {}
+    public record LoadReport(int slice, List<Integer> shards, List<Fault> faults, Findings findings) {}
 
     /** What a host of validators hands back. */
     public record HostReport(int version, List<Fault> faults, List<Usage> usage) {
@@ -78,10 +74,23 @@ public final class Parts implements AutoCloseable {
         }
     }
 
+    /** A day that a host of validators has seen listed. */
+    private record Followed(Plan plan, DayClock clock, FaultPlan faults, Future<?> faultsDone) {
+        void report(Supervisor supervisor, String host, Path out) throws Exception {
+            if (faultsDone.isDone()) {
+                faultsDone.get();
+            }
+            Reports.write(plan, out, host, new HostReport(faults.resolved(), supervisor.usage()));
+            // The first report is costly, so it is made before the day, and not while one core opens the bids.
+            clock.sleepUntilMs(0);
+        }
+    }
+
     /** The plan's ceremony must be over. */
     public Parts(Plan plan, Consumer<String> progress) {
         this.plan = plan;
         this.progress = progress;
+        auction = plan.named(AUCTION);
         cluster = plan.cluster().cluster();
         traders = plan.traders(cluster);
         observer = new Observer(cluster);
@@ -94,7 +103,6 @@ public final class Parts implements AutoCloseable {
      * @param again whether to start on the data that is in {@code work}
      */
     public void runValidators(String host, Path work, Path out, boolean again) throws Exception {
-        Day day = plan.workload().day();
         Files.createDirectories(out);
         if (!again) {
             // The processes run on a copy, so that the plan can be used again.
@@ -104,34 +112,51 @@ public final class Parts implements AutoCloseable {
         try (Supervisor supervisor = plan.supervisor(new ClusterFolder(work.toAbsolutePath()), host::equals)) {
             supervisor.start();
             Peer own = plan.cluster().processes(host::equals).getFirst();
-            // It asks its own process alone, or a thousand hosts would all be asking the first shard.
-            ListingWatch listed = new ListingWatch(observer, own, AUCTION);
-            supervisor.await("the listing", listed::look);
-            DayClock clock = new DayClock(listed.closeNs());
-            FaultPlan faults = faults(clock, own.validator());
-            Future<?> replayed = supervisor.follow(day, faults, clock);
-            while (true) {
-                if (replayed.isDone()) {
-                    replayed.get();
+            Optional<Followed> followed = Optional.empty();
+            for (int number = 1; ; number++) {
+                Optional<Plan> next = Optional.of(number)
+                        .filter(n -> n <= plan.settings().days())
+                        .map(plan::onDay);
+                // It asks its own process alone, or a thousand hosts would all be asking the first shard.
+                Optional<ListingWatch> listed = next.map(day -> new ListingWatch(observer, own, day.named(AUCTION)));
+                while (listed.filter(ListingWatch::look).isEmpty()) {
+                    supervisor.copyLogs(out.resolve("logs"), REPORTED_LOG_BYTES);
+                    if (followed.isPresent()) {
+                        followed.get().report(supervisor, host, out);
+                    } else {
+                        supervisor.requireNoFailure();
+                    }
+                    Thread.sleep(REPORT_EVERY);
                 }
-                JsonFiles.write(
-                        out.resolve("host-" + host + ".json"), new HostReport(faults.resolved(), supervisor.usage()));
-                supervisor.copyLogs(out.resolve("logs"), REPORTED_LOG_BYTES);
-                // The first report is costly, so it is made before the day, and not while one core opens the bids.
-                clock.sleepUntilMs(0);
-                Thread.sleep(REPORT_EVERY);
+                Plan day = next.orElseThrow();
+                DayClock clock = new DayClock(listed.orElseThrow().closeNs());
+                FaultPlan faults = faults(day, clock, own.validator());
+                followed = Optional.of(new Followed(
+                        day, clock, faults, supervisor.follow(day.workload().day(), faults, clock)));
             }
         }
     }
 
-    /** Enrols and credits the accounts, once every process is ready. Then waits until all have warmed up. */
-    public void enrol() throws IOException, InterruptedException {
-        Patience.await("the validators", observer::allReady);
-        observer.enrol(plan.cluster().exchange(), plan.workload().accounts(), traders);
-        observer.allow(plan.cluster().exchange(), plan.workload());
+    /**
+     * Gives the accounts their funds. On the first day it enrols them, and waits for the processes to warm up.
+     *
+     * @param warmWithin how long that wait may be. The listing ends any warm-up that is slower
+     */
+    public void enrol(Duration warmWithin) throws IOException, InterruptedException {
+        SigningKey exchange = plan.cluster().exchange();
+        if (plan.dayNumber() > 1) {
+            observer.refund(exchange, plan.onDay(plan.dayNumber() - 1).named(AUCTION));
+            progress.accept("Gave the last day's winners their money back.");
+            return;
+        }
+        Muster muster = new Muster(observer, progress);
+        muster.awaitFirstShard();
+        observer.enrol(exchange, plan.workload().accounts(), traders);
+        observer.allow(exchange, plan.workload());
         progress.accept(
                 "Enrolled %,d accounts.".formatted(plan.workload().accounts().size()));
-        observer.awaitWarm();
+        muster.awaitReady();
+        muster.awaitWarm(warmWithin);
         if (has(Fault.Action.READ_SHARES::equals)) {
             EarlierAuction.hold(
                     observer,
@@ -162,60 +187,32 @@ public final class Parts implements AutoCloseable {
     /** Replays slice {@code index}, counted from 0, once the auction is listed. Its report goes to {@code out}. */
     public LoadReport runLoad(int index, Path out, Optional<Path> recordDir) throws Exception {
         try (LoadHost load = loadHost(index)) {
-            Peer asked = new Peer(index % cluster.size() + 1, index % cluster.shards());
-            Patience.await("the validators", () -> observer.ready(asked));
+            Peer asked = new Muster(observer, progress)
+                    .awaitOne(load.shards().stream().findFirst().orElse(0), index);
             load.connect();
+            if (plan.dayNumber() > 1) {
+                load.noteEarlierCharges(observer, plan.cluster().exchange());
+            }
             progress.accept("Ready with %,d bids.".formatted(load.slice().bids().size()));
-            ListingWatch listed = new ListingWatch(observer, asked, AUCTION);
+            ListingWatch listed = new ListingWatch(observer, asked, auction);
             Patience.await("the listing", listed::look);
             Listing listing = listing(listed.closeNs());
             DayClock clock = new DayClock(listing.closeNs());
-            FaultPlan faults = faults(clock, asked.validator());
+            FaultPlan faults = faults(plan, clock, asked.validator());
             DayRecord record = replay(load, listing, clock, faults, CompletableFuture.completedFuture(null));
             if (recordDir.isPresent()) {
                 record.write(recordDir.get());
             }
             LoadReport report = check(index, load, record, faults);
-            JsonFiles.write(Files.createDirectories(out).resolve("slice-" + index + ".json"), report);
+            Reports.write(plan, out, report);
+            progress.accept(Reports.Figures.of(plan, report).toString());
             return report;
         }
-    }
-
-    /** Merges the reports that are anywhere under {@code dir}. */
-    public static Verdict merge(Plan plan, Path dir) throws IOException {
-        return merge(plan, reports(dir, "slice-", LoadReport.class), reports(dir, "host-", HostReport.class));
     }
 
     @Override
     public void close() {
         observer.close();
-    }
-
-    static Verdict merge(Plan plan, List<LoadReport> loads, List<HostReport> hosts) {
-        List<Integer> slices = loads.stream().map(LoadReport::slice).toList();
-        List<Integer> wrong = IntStream.range(0, plan.settings().loadHosts())
-                .filter(slice -> Collections.frequency(slices, slice) != 1)
-                .boxed()
-                .toList();
-        if (!wrong.isEmpty()) {
-            throw new IllegalArgumentException("there must be exactly one report for each of slices " + wrong);
-        }
-        if (Stream.concat(loads.stream().map(LoadReport::faults), hosts.stream().map(HostReport::faults))
-                        .distinct()
-                        .count()
-                > 1) {
-            throw new IllegalArgumentException(
-                    "the hosts took different validators for the log's leader, so this was not the planned day");
-        }
-        List<Usage> usage =
-                hosts.stream().flatMap(host -> host.usage().stream()).toList();
-        boolean whole = usage.size() == plan.cluster().processes(_ -> true).size();
-        return Verdict.merge(
-                new Timeline(plan.workload().day(), loads.getFirst().faults()),
-                loads.stream().map(LoadReport::findings).toList(),
-                usage,
-                whole,
-                plan.settings().clockSlackMs());
     }
 
     Observer observer() {
@@ -267,7 +264,7 @@ public final class Parts implements AutoCloseable {
 
     private DayRecord bid(LoadHost load, Listing listing, DayClock clock, FaultPlan faults, Future<?> faultsDone)
             throws Exception {
-        return load.run(observer, plan.cluster().exchange(), listing, clock, () -> {
+        return load.run(observer, plan.cluster().exchange(), listing, clock, progress, () -> {
             faultsDone.get();
             List<Fault> applied = faults.resolved();
             clock.sleepUntilMs(applied.isEmpty() ? 0 : applied.getLast().atMs());
@@ -280,6 +277,7 @@ public final class Parts implements AutoCloseable {
         Timeline timeline = new Timeline(plan.workload().day(), faults.resolved());
         return new LoadReport(
                 index,
+                load.shards(),
                 faults.resolved(),
                 SliceCheck.run(
                         load.slice(),
@@ -291,14 +289,14 @@ public final class Parts implements AutoCloseable {
     }
 
     /** Every host must find the same leader, so all look before any fault, and each asks only one validator. */
-    private FaultPlan faults(DayClock clock, int asked) {
+    private FaultPlan faults(Plan day, DayClock clock, int asked) {
         return new FaultPlan(
-                plan.workload(), clock, plan.workload().day().opensMs(), () -> observer.leader(List.of(asked)));
+                day.workload(), clock, day.workload().day().opensMs(), () -> observer.leaderFromOne(asked));
     }
 
     private Listing listing(long closeNs) {
         return new Listing(
-                AUCTION,
+                auction,
                 closeNs,
                 plan.workload().day().market(),
                 plan.workload().lots().stream().map(LotRow::listed).toList());
@@ -312,12 +310,5 @@ public final class Parts implements AutoCloseable {
         long listingMs =
                 (loadHosts == 1 ? 2_500L : 10_000L) + plan.workload().lots().size() / 2;
         return Duration.ofMillis(listingMs + (long) (1000 * bids / SealingRate.measure(cluster)));
-    }
-
-    private static <T> List<T> reports(Path dir, String prefix, Class<T> type) throws IOException {
-        return Folders.walk(dir).stream()
-                .filter(file -> file.getFileName().toString().matches(prefix + ".+\\.json"))
-                .map(file -> JsonFiles.read(file, type))
-                .toList();
     }
 }

@@ -12,6 +12,7 @@ import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.load.Traders;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.Fault;
+import gavel.rehearsal.workload.LotRow;
 import gavel.rehearsal.workload.Workload;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -27,19 +28,24 @@ import java.util.function.Predicate;
 /**
  * A prepared rehearsal: one small folder, and all that the machines of a rehearsal have in common. It holds the
  * workload, the cluster's keys and the settings.
+ *
+ * @param workload as it is on that day
+ * @param dayNumber which of the plan's days this is, counted from 1
  */
-public record Plan(Path dir, Settings settings, Workload workload) {
+public record Plan(Path dir, Settings settings, Workload workload, int dayNumber) {
     private static final int VERSION = 1;
 
     /**
      * The content of {@code plan.json}.
      *
+     * @param days how often the bids are replayed on one cluster. Only the last day has the faults
      * @param clockSlackMs how far the machines' clocks may be from each other
      * @param accountSeed the secret from which the accounts' keys are made, in hex
      */
     public record Settings(
             int version,
             long bids,
+            int days,
             int loadHosts,
             boolean ownConnections,
             boolean noLinks,
@@ -50,21 +56,25 @@ public record Plan(Path dir, Settings settings, Workload workload) {
             if (version != VERSION) {
                 throw new IllegalArgumentException("version " + version + " is not one that this program reads");
             }
+            if (loadHosts < 1 || days < 1) {
+                throw new IllegalArgumentException("a rehearsal needs a load host and a day");
+            }
         }
     }
 
     /** What a person chooses of a rehearsal, beyond its workload. */
     public record Choices(
             int shards,
+            int days,
             int loadHosts,
             boolean ownConnections,
             boolean noLinks,
             long clockSlackMs,
             List<String> jvmFlags) {
         public Choices {
-            if (loadHosts < 1 || clockSlackMs < 0) {
+            if (loadHosts < 1 || days < 1 || clockSlackMs < 0) {
                 throw new IllegalArgumentException(
-                        "a rehearsal needs a load host, and a clock slack that is not negative");
+                        "a rehearsal needs a load host, a day, and a clock slack that is not negative");
             }
         }
     }
@@ -79,6 +89,9 @@ public record Plan(Path dir, Settings settings, Workload workload) {
                 .anyMatch(shard -> shard >= choices.shards())) {
             throw new IllegalArgumentException(
                     "faults.csv names a shard past the last, which is " + (choices.shards() - 1));
+        }
+        if (choices.days() > 1 && workload.lots().stream().anyMatch(LotRow::isDivisible)) {
+            throw new IllegalArgumentException("a day with divisible lots cannot be repeated");
         }
         Folders.createEmpty(dir);
         workload.writeWithoutBids(dir.resolve("workload"));
@@ -98,6 +111,7 @@ public record Plan(Path dir, Settings settings, Workload workload) {
                 new Settings(
                         VERSION,
                         bids,
+                        choices.days(),
                         choices.loadHosts(),
                         choices.ownConnections(),
                         choices.noLinks(),
@@ -107,11 +121,41 @@ public record Plan(Path dir, Settings settings, Workload workload) {
         return read(dir);
     }
 
+    /** The first day. */
     public static Plan read(Path dir) {
-        return new Plan(
-                dir.toAbsolutePath(),
-                JsonFiles.read(dir.resolve("plan.json"), Settings.class),
-                Workload.read(dir.resolve("workload")));
+        Settings settings = JsonFiles.read(dir.resolve("plan.json"), Settings.class);
+        return new Plan(dir.toAbsolutePath(), settings, Workload.read(dir.resolve("workload")), 1).onDay(1);
+    }
+
+    public Plan onDay(int number) {
+        if (number < 1 || number > settings.days()) {
+            throw new IllegalArgumentException("the plan's days are 1 to " + settings.days() + ", not " + number);
+        }
+        List<Fault> faults = number < settings.days()
+                ? List.of()
+                : Fault.read(dir.resolve("workload/faults.csv"), workload.day().validators());
+        return new Plan(dir, settings, workload.withFaults(faults), number);
+    }
+
+    /** Rewrites the folder for other machines. The ceremony must be over. */
+    public void move(Function<Peer, Endpoint> addresses, int loadHosts) throws IOException {
+        Settings moved = new Settings(
+                VERSION,
+                settings.bids(),
+                settings.days(),
+                loadHosts,
+                settings.ownConnections(),
+                settings.noLinks(),
+                settings.clockSlackMs(),
+                settings.jvmFlags(),
+                settings.accountSeed());
+        cluster().move(addresses);
+        JsonFiles.write(dir.resolve("plan.json"), moved);
+    }
+
+    /** What this day calls one of its own things, such as its auction or a report. */
+    String named(String name) {
+        return dayNumber == 1 ? name : "day-" + dayNumber + "-" + name;
     }
 
     public ClusterFolder cluster() {

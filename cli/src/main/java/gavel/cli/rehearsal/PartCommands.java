@@ -7,16 +7,19 @@ import gavel.protocol.Roster.Endpoint;
 import gavel.rehearsal.LocalRehearsal;
 import gavel.rehearsal.Parts;
 import gavel.rehearsal.Plan;
+import gavel.rehearsal.Reports;
 import gavel.rehearsal.check.Breaches;
-import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.load.Muster;
 import gavel.rehearsal.workload.Workload;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,17 +33,8 @@ final class PartCommands {
 
     private PartCommands() {}
 
-    @Command(
-            name = "prepare",
-            description = "Make the folder that every machine needs a copy of, and hold the key ceremony here.",
-            footer = "  gavel rehearse prepare day plan --hosts a,b,c --port 7000 --load-hosts 2")
-    static final class Prepare extends Action {
-        @Parameters(index = "0", paramLabel = "WORKLOAD_DIR", description = "The day to replay.")
-        private Path workload;
-
-        @Parameters(index = "1", paramLabel = "PLAN_DIR", description = "The folder to make.")
-        private Path dir;
-
+    /** The machines of a plan. */
+    static final class Machines {
         @Option(
                 names = "--hosts",
                 split = ",",
@@ -59,6 +53,49 @@ final class PartCommands {
                 description = "How many slices to cut the accounts into. Default: 1.")
         private int loadHosts = 1;
 
+        Function<Peer, Endpoint> addresses(Workload workload) {
+            return Addresses.spread(hosts, port, workload.day().validators());
+        }
+    }
+
+    /** One day of a plan. */
+    static final class PlannedDay {
+        @Parameters(index = "0", paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Option(names = "--day", paramLabel = "N", description = "Which of the plan's days. Default: 1.")
+        private int number = 1;
+
+        Plan read() {
+            return Plan.read(dir).onDay(number);
+        }
+    }
+
+    /** Notes that begin with the seconds since the command did, for timing a large day's steps. */
+    private static Consumer<String> timed(Consumer<String> note) {
+        return text -> note.accept(ManagementFactory.getRuntimeMXBean().getUptime() / 1000 + " s: " + text);
+    }
+
+    @Command(
+            name = "prepare",
+            description = "Make the folder that every machine needs a copy of, and hold the key ceremony here.",
+            footer = "  gavel rehearse prepare day plan --hosts a,b,c --port 7000 --load-hosts 2")
+    static final class Prepare extends Action {
+        @Parameters(index = "0", paramLabel = "WORKLOAD_DIR", description = "The day to replay.")
+        private Path workload;
+
+        @Parameters(index = "1", paramLabel = "PLAN_DIR", description = "The folder to make.")
+        private Path dir;
+
+        @Mixin
+        private Machines machines = new Machines();
+
+        @Option(
+                names = "--days",
+                paramLabel = "N",
+                description = "Replay the bids so often on one cluster. Only the last day has the faults. Default: 1.")
+        private int days = 1;
+
         @Option(
                 names = "--clock-slack",
                 paramLabel = "MS",
@@ -73,16 +110,41 @@ final class PartCommands {
 
         @Override
         protected Exit run() throws Exception {
-            Function<Peer, Endpoint> addresses =
-                    Addresses.spread(hosts, port, Workload.read(workload).day().validators());
+            Function<Peer, Endpoint> addresses = machines.addresses(Workload.read(workload));
             Plan.Choices choices = new Plan.Choices(
-                    options.shards, loadHosts, options.ownConnections, options.noLinks, clockSlackMs, options.jvmFlags);
+                    options.shards,
+                    days,
+                    machines.loadHosts,
+                    options.ownConnections,
+                    options.noLinks,
+                    clockSlackMs,
+                    options.jvmFlags);
             Plan plan = Plan.create(workload, dir, choices, noCeremony ? addresses : Addresses.loopback());
             if (!noCeremony) {
                 plan.holdCeremony(_ -> true);
                 plan.cluster().move(addresses);
             }
             print(Map.of("plan", dir.toString()), out -> out.println("Prepared " + dir + "."));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "move",
+            description = "Give a prepared plan other machines, which is much quicker than preparing it again.",
+            footer = "  gavel rehearse move plan --hosts a,b,d --load-hosts 3")
+    static final class Move extends Action {
+        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
+        private Path dir;
+
+        @Mixin
+        private Machines machines = new Machines();
+
+        @Override
+        protected Exit run() throws Exception {
+            Plan plan = Plan.read(dir);
+            plan.move(machines.addresses(plan.workload()), machines.loadHosts);
+            print(Map.of("plan", dir.toString()), out -> out.println("Moved " + dir + "."));
             return Exit.OK;
         }
     }
@@ -150,8 +212,8 @@ final class PartCommands {
                     "As the exchange, enrol the accounts and list the lots, which starts the day. Run it once, when the load hosts are ready.",
             footer = "  gavel rehearse list plan")
     static final class ListLots extends Action {
-        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
-        private Path dir;
+        @Mixin
+        private PlannedDay day = new PlannedDay();
 
         @Option(
                 names = "--opens-in",
@@ -159,10 +221,16 @@ final class PartCommands {
                 description = "Time for the load hosts to seal their bids. Default: measured here.")
         private @Nullable Integer opensIn;
 
+        @Option(
+                names = "--warm-within",
+                paramLabel = "SECONDS",
+                description = "The longest wait for the warm-ups, after the enrolment. Default: ${DEFAULT-VALUE}.")
+        private int warmWithin = (int) Muster.WARM_WITHIN.toSeconds();
+
         @Override
         protected Exit run() throws Exception {
-            try (Parts parts = new Parts(Plan.read(dir), this::note)) {
-                parts.enrol();
+            try (Parts parts = new Parts(day.read(), timed(this::note))) {
+                parts.enrol(Duration.ofSeconds(warmWithin));
                 long closeMs = parts.list(Optional.ofNullable(opensIn).map(Duration::ofSeconds))
                                 .closeNs()
                         / 1_000_000;
@@ -178,8 +246,8 @@ final class PartCommands {
                     "Replay one slice of the accounts once the lots are listed, check its rows, and write a small report.",
             footer = "  gavel rehearse load plan --slice 0 --out reports")
     static final class Load extends Action {
-        @Parameters(paramLabel = "PLAN_DIR", description = PLAN_HELP)
-        private Path dir;
+        @Mixin
+        private PlannedDay day = new PlannedDay();
 
         @Option(names = "--slice", required = true, description = "Which slice, counted from 0.")
         private int slice;
@@ -192,7 +260,7 @@ final class PartCommands {
 
         @Override
         protected Exit run() throws Exception {
-            try (Parts parts = new Parts(Plan.read(dir), this::note)) {
+            try (Parts parts = new Parts(day.read(), timed(this::note))) {
                 Breaches breaches = parts.runLoad(slice, out, Optional.ofNullable(record))
                         .findings()
                         .breaches();
@@ -210,8 +278,8 @@ final class PartCommands {
                     "Merge every host's report into the verdict and the figures, and write summary.json beside them.",
             footer = "  gavel rehearse merge plan reports")
     static final class Merge extends VerdictAction {
-        @Parameters(index = "0", paramLabel = "PLAN_DIR", description = PLAN_HELP)
-        private Path dir;
+        @Mixin
+        private PlannedDay day = new PlannedDay();
 
         @Parameters(
                 index = "1",
@@ -221,9 +289,7 @@ final class PartCommands {
 
         @Override
         protected Exit run() throws Exception {
-            Verdict verdict = Parts.merge(Plan.read(dir), reports);
-            JsonFiles.write(reports.resolve("summary.json"), verdict);
-            return report(verdict);
+            return report(Reports.merge(day.read(), reports));
         }
     }
 

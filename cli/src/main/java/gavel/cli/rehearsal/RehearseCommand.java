@@ -19,6 +19,7 @@ import picocli.CommandLine.Parameters;
         footer = "  gavel rehearse day --out record",
         subcommands = {
             PartCommands.Prepare.class,
+            PartCommands.Move.class,
             PartCommands.Ceremony.class,
             PartCommands.Validators.class,
             PartCommands.ListLots.class,

@@ -30,7 +30,7 @@ public record Breaches(
         }
     }
 
-    static Breaches none() {
+    public static Breaches none() {
         return new Breaches(new EnumMap<>(Promise.class), new LinkedHashMap<>());
     }
 
@@ -49,7 +49,7 @@ public record Breaches(
     }
 
     /** {@code what} names the kind, so whatever differs from one breach to the next belongs in the other arguments. */
-    void add(Promise promise, Object subject, String what) {
+    public void add(Promise promise, Object subject, String what) {
         add(promise, subject, what, "");
     }
 

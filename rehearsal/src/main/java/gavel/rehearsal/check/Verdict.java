@@ -53,7 +53,17 @@ public record Verdict(
     /** Merges the findings of all of a day's slices. CPU per bid is left out unless every process's usage is there. */
     public static Verdict merge(
             Timeline timeline, List<Findings> slices, List<Usage> usage, boolean usageIsWhole, long clockSlackMs) {
-        Breaches breaches = Breaches.none();
+        return merge(Breaches.none(), timeline, slices, usage, usageIsWhole, clockSlackMs);
+    }
+
+    /** The same, adding to the breaches that are already known. */
+    public static Verdict merge(
+            Breaches breaches,
+            Timeline timeline,
+            List<Findings> slices,
+            List<Usage> usage,
+            boolean usageIsWhole,
+            long clockSlackMs) {
         // These come first, because they are the likeliest cause of the rest.
         usage.stream()
                 .filter(process -> process.crashes() > 0)

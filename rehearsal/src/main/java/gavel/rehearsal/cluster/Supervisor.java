@@ -39,6 +39,8 @@ public final class Supervisor implements AutoCloseable {
     // A paused process would not notice that its standard input has ended.
     private final Thread atExit = new Thread(this::retireAll);
 
+    private Future<?> measuring = CompletableFuture.completedFuture(null);
+
     /** Prepares folders for {@code peers}, and starts nothing yet. */
     public Supervisor(ClusterFolder cluster, List<Peer> peers, List<String> jvmFlags) throws IOException {
         for (Peer peer : peers) {
@@ -83,18 +85,25 @@ public final class Supervisor implements AutoCloseable {
     /** Waits for something that the processes should bring about, and fails at once if one of them does. */
     public void await(String what, BooleanSupplier done) throws IOException, InterruptedException {
         Patience.await(what, () -> {
-            for (SupervisedProcess process : processes) {
-                if (process.exitCode().orElse(0) != 0) {
-                    throw process.folder().stopped();
-                }
-            }
+            requireNoFailure();
             return done.getAsBoolean();
         });
     }
 
-    /** Follows the day in the background. The future ends once the last fault is done. */
+    /** Throws the end of the log of any process that has failed. */
+    public void requireNoFailure() throws IOException {
+        for (SupervisedProcess process : processes) {
+            if (process.exitCode().orElse(0) != 0) {
+                throw process.folder().stopped();
+            }
+        }
+    }
+
+    /** Follows the day in the background, and forgets any earlier one. The future ends once the last fault is done. */
     public Future<?> follow(Day day, FaultPlan faults, DayClock clock) {
-        var _ = threads.submit(() -> measure(day, clock));
+        measuring.cancel(true);
+        cpuMsByTime.clear();
+        measuring = threads.submit(() -> measure(day, clock));
         if (faults.has(Fault.Action.SLOW)) {
             processes.forEach(process -> {
                 var _ = threads.submit(() -> throttle(process, clock));

@@ -1,11 +1,14 @@
 package gavel.rehearsal.load;
 
+import gavel.client.Bidding;
+import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.Reader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -48,6 +51,7 @@ final class Aftermath {
     /** The client has checked these refusals for itself. */
     private static final Set<String> CERTAIN = Set.of(Words.of(Reason.BAD_SIGNATURE), Words.of(Reason.BAD_PROOF));
 
+    private final Client client;
     private final Reader reader;
     private final Slice slice;
     private final Traders traders;
@@ -56,8 +60,9 @@ final class Aftermath {
     private final Set<String> otherNames = new HashSet<>();
     private final Set<Integer> shards = new TreeSet<>();
 
-    Aftermath(Reader reader, Slice slice, Traders traders, DayClock clock) {
-        this.reader = reader;
+    Aftermath(Client client, Slice slice, Traders traders, DayClock clock) {
+        this.client = client;
+        this.reader = client.reader();
         this.slice = slice;
         this.traders = traders;
         this.clock = clock;
@@ -74,7 +79,7 @@ final class Aftermath {
     }
 
     /** Asks, as a bidder would, what became of each row that has no receipt. */
-    List<HistoryRow> finalAnswers(List<HistoryRow> history, CertifiedResult result) {
+    List<HistoryRow> finalAnswers(List<HistoryRow> history, SealedRows sealed, CertifiedResult result) {
         List<HistoryRow> answers = new ArrayList<>(history);
         IntStream.range(0, history.size())
                 .filter(i -> !history.get(i).acknowledged()
@@ -83,9 +88,11 @@ final class Aftermath {
                 .collect(Collectors.groupingBy(
                         i -> traders.bidder(slice.bids().get(i).account()).shard()))
                 .forEach((shard, positions) -> {
-                    List<Digest> slots =
-                            positions.stream().map(i -> history.get(i).slot()).toList();
-                    read("the fates of slots", reader.fates(result.result().summary(), shard, slots), READ_WITHIN)
+                    Entries entries =
+                            Entries.concat(positions.stream().map(sealed::sent).toList());
+                    // Asked by slot alone, a reader would go on to every other shard.
+                    Bidding bidding = client.bidding(result.auction(), clock.closeNs(), shard);
+                    read("the fates of slots", bidding.fates(result.result().summary(), entries), READ_WITHIN)
                             .ifPresent(fates -> {
                                 for (int i = 0; i < fates.size(); i++) {
                                     answers.set(
@@ -128,7 +135,7 @@ final class Aftermath {
     }
 
     /** The balances once the auction is settled, or as they stand if it has no result. */
-    List<BalanceRow> balances(SigningKey exchange, Optional<CertifiedResult> result) {
+    List<BalanceRow> balances(SigningKey exchange, Optional<CertifiedResult> result, Map<String, Long> earlierCharges) {
         Optional<Digest> settled = result.flatMap(
                         known -> read("the settlement", reader.end(known.auction()), SETTLED_WITHIN))
                 .map(AuctionInfo::id);
@@ -143,7 +150,7 @@ final class Aftermath {
                         balance.free().cents(),
                         // The record says where the money is, and an overdraft is no money.
                         Math.min(balance.held().cents(), balance.funds().cents()),
-                        balance.charged().cents()))
+                        balance.charged().cents() - earlierCharges.getOrDefault(balance.account(), 0L)))
                 .toList();
     }
 

@@ -32,6 +32,10 @@ public final class DayClock {
         return aheadNs;
     }
 
+    long closeNs() {
+        return closeNs;
+    }
+
     public long nowUs() {
         return Math.floorDiv(System.nanoTime() - closeNanoTime, 1000);
     }

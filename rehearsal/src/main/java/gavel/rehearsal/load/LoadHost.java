@@ -3,6 +3,7 @@ package gavel.rehearsal.load;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +67,7 @@ public final class LoadHost implements AutoCloseable {
     private final int count;
     private final boolean noLinks;
     private final Map<Integer, Client> clientOfAccount = new HashMap<>();
+    private final Map<String, Long> earlierCharges = new HashMap<>();
 
     /** Takes slice {@code index} of {@code count}, counted from 0. */
     public LoadHost(
@@ -106,6 +109,25 @@ public final class LoadHost implements AutoCloseable {
         return share.slice();
     }
 
+    /** Those of its accounts, in order. */
+    public List<Integer> shards() {
+        return slice().accounts().stream()
+                .map(account -> traders.bidder(account).shard())
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+    }
+
+    /** A balance shows all that its account has ever been charged, and the record is of one day. */
+    public void noteEarlierCharges(Observer observer, SigningKey exchange) {
+        for (int shard : shards()) {
+            Futures.await(observer.client().reader().balances(exchange, Optional.empty(), shard))
+                    .forEach(balance -> earlierCharges.put(
+                            balance.account(), balance.charged().cents()));
+        }
+    }
+
     /** Absent if this slice has none. */
     public Optional<GreedyAccounts> greedy() {
         return greedy;
@@ -130,7 +152,12 @@ public final class LoadHost implements AutoCloseable {
      * @param timeline waits until the day's last fault is done
      */
     public DayRecord run(
-            Observer observer, SigningKey exchange, Listing listing, DayClock clock, Callable<Timeline> timeline)
+            Observer observer,
+            SigningKey exchange,
+            Listing listing,
+            DayClock clock,
+            Consumer<String> progress,
+            Callable<Timeline> timeline)
             throws Exception {
         Day day = slice().workload().day();
         Cluster cluster = network.cluster();
@@ -140,6 +167,11 @@ public final class LoadHost implements AutoCloseable {
         IntFunction<Bidding> biddings = biddings(auction, listing.closeNs());
         SealedRows sealed = new SealedRows(
                 new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources(), !noLinks);
+        if (count > 1) {
+            var _ = sealed.done()
+                    .thenRun(() -> progress.accept(
+                            "Sealed with %d s to spare.".formatted((day.opensMs() - clock.nowMs()) / 1000)));
+        }
         Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
         try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock);
                 CommandMachines machines = new CommandMachines(cluster)) {
@@ -153,23 +185,30 @@ public final class LoadHost implements AutoCloseable {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
             // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
             collectAt(clock, day.opensMs() - COLLECT_BEFORE_OPENING_MS);
-            if (count > 1) {
+            if (count > 1 && collectsWithoutPausing()) {
                 collectAt(clock, -COLLECT_BEFORE_CLOSE_MS);
             }
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
             replay.run(day.endsMs(), reads);
+            if (index >= cluster.size()) {
+                // It needs the whole result only for its checks, which must not hold up the hosts that time it.
+                watch.awaitOneLot(day.endsMs());
+                Thread.sleep(COURTESY_MS);
+                watch.watch(index % cluster.size() + 1);
+            }
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
             Optional<CertifiedResult> result = watch.result();
             List<ReadRow> readRows = reads.finish();
             List<HistoryRow> history = replay.history();
-            Aftermath after = new Aftermath(observer.client().reader(), slice(), traders, clock);
-            List<HistoryRow> answers =
-                    result.map(known -> after.finalAnswers(history, known)).orElse(history);
-            Thread.sleep(count > 1 ? COURTESY_MS : 0);
+            Aftermath after = new Aftermath(observer.client(), slice(), traders, clock);
+            List<HistoryRow> answers = result.map(known -> after.finalAnswers(history, sealed, known))
+                    .orElse(history);
+            Thread.sleep(count > 1 && index < cluster.size() ? COURTESY_MS : 0);
             // Bidders that dialled round the day's faults may hold every file that this process can open.
             clientOfAccount.values().stream().distinct().forEach(Client::close);
             // Balances come a page to a round trip, which leaves the processor to the revealed set.
-            FutureTask<List<BalanceRow>> balances = new FutureTask<>(() -> after.balances(exchange, result));
+            FutureTask<List<BalanceRow>> balances =
+                    new FutureTask<>(() -> after.balances(exchange, result, earlierCharges));
             Thread.startVirtualThread(balances);
             return new DayRecord(
                     answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);
@@ -180,6 +219,13 @@ public final class LoadHost implements AutoCloseable {
     public void close() {
         greedy.ifPresent(GreedyAccounts::close);
         network.close();
+    }
+
+    /** Any other collector would stop every trader for a third of a second, in the middle of the rush. */
+    private static boolean collectsWithoutPausing() {
+        return Boolean.parseBoolean(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("UseZGC")
+                .getValue());
     }
 
     /** No bid waits for it. */
@@ -225,10 +271,9 @@ public final class LoadHost implements AutoCloseable {
                 .orElse(0L);
     }
 
-    /** Every validator is watched by some load host, and no load host watches more than it must. */
+    /** One load host times the result at each validator. */
     private boolean watches(int validator) {
-        int groups = Math.min(count, network.cluster().size());
-        return (validator - 1) % groups == index % groups;
+        return (validator - 1) % count == index;
     }
 
     private IntFunction<Bidding> biddings(Digest auction, long closeNs) {

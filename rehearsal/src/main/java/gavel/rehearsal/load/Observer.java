@@ -2,10 +2,10 @@ package gavel.rehearsal.load;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
-import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -14,20 +14,23 @@ import gavel.protocol.api.Status;
 import gavel.protocol.ledger.EntryAllowances;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
+import gavel.protocol.tally.Offer;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.LotRow;
 import gavel.rehearsal.workload.Workload;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** A client of the cluster that sends no bids, with the blocking calls that setting up a day needs. */
@@ -35,10 +38,6 @@ public final class Observer implements AutoCloseable {
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(5);
     private static final Duration ORDER_WITHIN = Duration.ofMinutes(2);
 
-    /** Longer than a warm-up lasts on one core. */
-    private static final Duration WARM_WITHIN = Duration.ofMinutes(4);
-
-    private static final Duration WARM_POLL = Duration.ofMillis(500);
     private static final int ACCOUNTS_PER_ORDER = 10_000;
 
     private final Network network;
@@ -63,40 +62,40 @@ public final class Observer implements AutoCloseable {
         return status(peer).join().filter(Status::ready).isPresent();
     }
 
-    /** Whether every process has been able to give receipts. It asks a whole shard at a time. */
+    /** Whether every process has been able to give receipts. */
     public boolean allReady() {
-        Cluster cluster = client.cluster();
-        return IntStream.range(0, cluster.shards()).allMatch(shard -> {
-            CompletableFuture.allOf(IntStream.rangeClosed(1, cluster.size())
-                            .mapToObj(validator -> new Peer(validator, shard))
-                            .filter(peer -> !seenReady.contains(peer))
-                            .map(peer -> status(peer)
-                                    .thenAccept(status ->
-                                            status.filter(Status::ready).ifPresent(_ -> seenReady.add(peer))))
-                            .toArray(CompletableFuture[]::new))
-                    .join();
-            return seenReady.size() >= (shard + 1) * cluster.size();
-        });
+        return IntStream.range(0, client.cluster().shards())
+                .allMatch(shard -> neverReady(shard).isEmpty());
     }
 
-    /** Waits for the processes' warm-ups, as a real day's morning would. The listing ends any that are too slow. */
-    public void awaitWarm() {
-        Cluster cluster = client.cluster();
-        long deadlineNs = System.nanoTime() + WARM_WITHIN.toNanos();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int shard = 0; shard < cluster.shards(); shard++) {
-                int asked = shard;
-                var _ = threads.submit(() -> {
-                    for (int validator = 1; validator <= cluster.size(); validator++) {
-                        while (System.nanoTime() - deadlineNs < 0
-                                && Probe.isWarming(cluster, new Peer(validator, asked))) {
-                            Thread.sleep(WARM_POLL);
-                        }
-                    }
-                    return true;
-                });
+    /** The processes of a shard that have not yet been able to give receipts. It asks them all at once. */
+    List<Peer> neverReady(int shard) {
+        List<Peer> asked = IntStream.rangeClosed(1, client.cluster().size())
+                .mapToObj(validator -> new Peer(validator, shard))
+                .filter(peer -> !seenReady.contains(peer))
+                .toList();
+        CompletableFuture.allOf(asked.stream()
+                        .map(peer -> status(peer)
+                                .thenAccept(
+                                        status -> status.filter(Status::ready).ifPresent(_ -> seenReady.add(peer))))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        return asked.stream().filter(peer -> !seenReady.contains(peer)).toList();
+    }
+
+    /** The log's leader, by the word of the first validator to answer, of those from {@code first} on. */
+    public int leaderFromOne(int first) {
+        int size = client.cluster().size();
+        for (int step = 0; step < size; step++) {
+            int leader = status(new Peer((first + step - 1) % size + 1, 0))
+                    .join()
+                    .map(Status::leader)
+                    .orElse(0);
+            if (leader != 0) {
+                return leader;
             }
         }
+        throw noLeader();
     }
 
     /** The log's leader, by the word of most of some validators. It does not wait for the rest. */
@@ -114,9 +113,12 @@ public final class Observer implements AutoCloseable {
         CompletableFuture.anyOf(agreed, CompletableFuture.allOf(asked)).join();
         return named.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
-                .orElseThrow(() ->
-                        new ClusterException(false, "a fault names the log's leader, and no validator knows of one"))
+                .orElseThrow(Observer::noLeader)
                 .getKey();
+    }
+
+    private static ClusterException noLeader() {
+        return new ClusterException(false, "a fault names the log's leader, and no validator knows of one");
     }
 
     /** The auction's close by one process's word, once that process has its listing. */
@@ -157,6 +159,20 @@ public final class Observer implements AutoCloseable {
                         .mapToObj(account -> new Instruction.Allowance(
                                 workload.accounts().get(account).name(), 2 * rows[account]))
                         .toList())));
+    }
+
+    /** Credits each winner of an auction with what it paid. */
+    public void refund(SigningKey exchange, String auction) {
+        Digest id = Futures.await(client.reader().auction(auction)).id();
+        Map<String, Money> paid = Futures.await(client.reader().result(id)).result().lots().stream()
+                .flatMap(lot -> lot.winner().stream())
+                .collect(Collectors.toMap(Offer::account, Offer::amount, Money::plus, TreeMap::new));
+        paid.entrySet().stream()
+                .map(winner -> new Instruction.Transfer(winner.getKey(), winner.getValue()))
+                .gather(Gatherers.windowFixed(Instruction.MAX_ROWS))
+                .forEach(credits -> require(client.exchange(exchange)
+                        .order(new Instruction.Credit(
+                                auction + "-" + credits.getFirst().account(), credits))));
     }
 
     public void list(SigningKey exchange, Listing listing, List<LotRow> lots) {

@@ -49,6 +49,15 @@ final class ResultWatch implements AutoCloseable {
         seen.computeIfAbsent(validator, _ -> poll.thenApply(result -> new Seen(result, clock.nowUs())));
     }
 
+    /** Waits as a trader does, for one lot from any validator. */
+    void awaitOneLot(long endsMs) {
+        CompletableFuture<?> lot = reader.lot(auction, 0);
+        lot.handle((_, _) -> true)
+                .completeOnTimeout(false, endsMs - clock.nowMs(), TimeUnit.MILLISECONDS)
+                .join();
+        lot.cancel(false);
+    }
+
     /** Waits until each watched validator that is running has served the result, or until {@code endsMs}. */
     List<ResultRow> await(Set<Integer> running, long endsMs) {
         close(validator -> !running.contains(validator));

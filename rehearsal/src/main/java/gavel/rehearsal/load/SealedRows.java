@@ -87,6 +87,15 @@ final class SealedRows {
         pool.shutdown();
     }
 
+    CompletableFuture<Void> done() {
+        return CompletableFuture.allOf(runs.toArray(CompletableFuture[]::new));
+    }
+
+    /** A row's bytes, once it has been sent. */
+    Entries sent(int position) {
+        return mayLink(position) ? Prepared.signed(List.of(prepared(position))) : entry(position);
+    }
+
     /** A flawed row neither carries nor gets a link, or it would void sound ones. */
     boolean mayLink(int position) {
         return linking

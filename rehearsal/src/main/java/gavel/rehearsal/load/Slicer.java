@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Divides a day's accounts among load hosts. */
@@ -43,13 +45,7 @@ final class Slicer {
         return new Share(new Slice(workload, accounts, bids), sources);
     }
 
-    /**
-     * Lines the accounts up by shard and cuts the line into runs of about equal bids. A load host then bids in one or
-     * two shards, and reads only those shards' part of the revealed set. Inside a shard the line is shuffled, or one
-     * host would get all the small accounts and run out of files for their connections.
-     */
     private static BitSet accounts(Workload workload, Cluster cluster, int index, int count) {
-        BitSet own = new BitSet();
         int[] shards = workload.accounts().stream()
                 .mapToInt(account -> cluster.shardOf(account.name()))
                 .toArray();
@@ -59,15 +55,53 @@ final class Slicer {
         if (count > 1) {
             workload.bids().forEach(bid -> weights[bid.account()]++);
         }
-        long total = Arrays.stream(weights).sum();
-        long before = 0;
-        for (int account : IntStream.range(0, shards.length)
+        int[] hosts = hosts(shards, weights, count);
+        BitSet own = new BitSet();
+        IntStream.range(0, hosts.length)
+                .filter(account -> hosts[account] == index)
+                .forEach(own::set);
+        return own;
+    }
+
+    /**
+     * Each account's host. The accounts are lined up by shard, and the line is cut into runs of about equal bids. Every
+     * shard costs a host connections, certificates and a revealed set, so with enough hosts no run crosses into another.
+     * Inside a shard the line is shuffled, or one host would get all the small accounts and run out of files for their
+     * connections.
+     */
+    static int[] hosts(int[] shards, long[] weights, int count) {
+        boolean byShard = count >= Arrays.stream(shards).distinct().count();
+        List<List<Integer>> lines = List.copyOf(IntStream.range(0, shards.length)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingInt(i -> shards[i]).thenComparingInt(Integer::reverse))
-                .toList()) {
-            own.set(account, (before + weights[account] / 2) * count / total == index);
-            before += weights[account];
+                .collect(Collectors.groupingBy(i -> byShard ? shards[i] : 0, TreeMap::new, Collectors.toList()))
+                .values());
+        long[] totals = lines.stream()
+                .mapToLong(line ->
+                        line.stream().mapToLong(account -> weights[account]).sum())
+                .toArray();
+        int[] runs = apportion(totals, count);
+        int[] hosts = new int[shards.length];
+        for (int line = 0, first = 0; line < lines.size(); first += runs[line++]) {
+            long before = 0;
+            for (int account : lines.get(line)) {
+                hosts[account] = first + (int) ((before + weights[account] / 2) * runs[line] / totals[line]);
+                before += weights[account];
+            }
         }
-        return own;
+        return hosts;
+    }
+
+    /** One host for each total, and every further one to where the hosts have the most. */
+    private static int[] apportion(long[] totals, int count) {
+        int[] runs = new int[totals.length];
+        Arrays.fill(runs, 1);
+        for (int given = totals.length; given < count; given++) {
+            IntStream.range(0, totals.length)
+                    .boxed()
+                    .max(Comparator.comparingLong(line -> totals[line] / runs[line]))
+                    .ifPresent(line -> runs[line]++);
+        }
+        return runs;
     }
 }

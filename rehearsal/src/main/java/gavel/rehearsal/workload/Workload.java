@@ -110,7 +110,11 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         List<Fault> all = new ArrayList<>(faults);
         all.addAll(more);
         all.sort(Comparator.comparingLong(Fault::atMs));
-        return new Workload(day, lots, accounts, bids, all);
+        return withFaults(all);
+    }
+
+    public Workload withFaults(List<Fault> others) {
+        return new Workload(day, lots, accounts, bids, others);
     }
 
     /** Streams every bid, so that any error shows before a cluster is started, and counts them. */
