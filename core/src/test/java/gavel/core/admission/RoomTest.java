@@ -288,6 +288,37 @@ class RoomTest {
         assertThat(taken(0, Book.Kind.BID, LIMIT / VALIDATORS, IN_FILES)).isEqualTo(inTheFirst);
     }
 
+    @Test
+    void aQuarterOfAMillionBidsASecondFitForTenSeconds() {
+        assertThat(lostOfADay(2_500_000, 120)).isZero();
+    }
+
+    @Test
+    void aFundedTraderGetsItsDefaultAllowanceInAfterAStandardDay() {
+        fundTheGreedy(EntryAllowances.DEFAULT * CENTS_PER_BID);
+        lostOfADay(STANDARD_BIDS, IN_A_RUSH);
+        assertThat(taken(TRADERS, Book.Kind.BID, EntryAllowances.DEFAULT, IN_FILES))
+                .isEqualTo(EntryAllowances.DEFAULT);
+    }
+
+    @Test
+    void afterAStandardDayWithSevenDownTheBusiestTraderCanLowerAndThenWithdrawEveryBid() {
+        loseSeven();
+        lostOfADay(STANDARD_BIDS, IN_A_RUSH);
+        int placed = bids[0];
+        assertThat(taken(0, Book.Kind.BID, placed, IN_FILES)).isEqualTo(placed);
+        assertThat(taken(0, Book.Kind.WITHDRAWAL, placed, IN_FILES)).isEqualTo(placed);
+    }
+
+    @Test
+    void aRichHundredThatAlsoWithdrawAllTheyMayLeaveEveryAccountItsFirstBids() {
+        for (Book.Kind kind : Book.Kind.values()) {
+            takeAllThereIs(GREEDY, kind, IN_FILES);
+        }
+        assertThat(IntStream.range(0, 15 * TRADERS).allMatch(bid -> send(bid % TRADERS, Book.Kind.BID, IN_A_RUSH)))
+                .isTrue();
+    }
+
     private void fundTheGreedy(long cents) {
         Arrays.fill(fundsCents, TRADERS, fundsCents.length, cents);
         census = Census.of(fundsCents, LIMIT);
