@@ -38,9 +38,6 @@ final class AuctionRun {
             ToLongBiFunction<Auction, Integer> committedCents,
             HeapBudget heap) {}
 
-    /** A bare quorum opens so many in 20 s. With more, the result could be late, so further bids must wait. */
-    private static final long UNSHARED_HEADS_PER_WORKER = 500_000;
-
     private final Shared shared;
     private final Self self;
     private final DeferredStep advancing;
@@ -201,8 +198,7 @@ final class AuctionRun {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.setShared(opening.sharedByOwner());
-            lanes.setSwamped(opening.hasMoreUnsharedHeadsThan(
-                    UNSHARED_HEADS_PER_WORKER * self.host().workers()));
+
             lanes.round();
         }
         return !stopped;

@@ -44,7 +44,16 @@ public final class NetworkedHost extends VirtualHost {
 
     public static void heartbeat(Self self, int from, long backlogNs, long wallNs) {
         self.liveness().heard(from);
-        self.liveness().heartbeat(from, new Message.Heartbeat(wallNs, true, backlogNs, false, Integer.MAX_VALUE));
+        self.liveness()
+                .heartbeat(
+                        from,
+                        new Message.Heartbeat(
+                                wallNs,
+                                true,
+                                backlogNs,
+                                false,
+                                Integer.MAX_VALUE,
+                                self.host().headsPerSecond()));
     }
 
     /** Makes every job take so many times as long. */

@@ -265,20 +265,16 @@ public final class Lanes {
         }
     }
 
+    /** Bids stop well before this validator's lanes would lose their votes, so withdrawals go on. */
     public void setShared(Map<Integer, Integer> byOwner) {
         replica.setShared(byOwner);
+        if (owner != null) {
+            owner.admission().setSwamped(replica.unsharedLeft(self.validator()) < ShardLimits.UNCERTIFIED_PER_OWNER);
+        }
     }
 
     public int unshared(int owner) {
         return replica.unshared(owner);
-    }
-
-    /** See {@link Admission#setSwamped}. Bids also stop before this validator's lanes would lose their votes, so withdrawals go on. */
-    public void setSwamped(boolean swamped) {
-        if (owner != null) {
-            boolean isNearItsPart = replica.unsharedLeft(self.validator()) < ShardLimits.unsharedPerOwner(self) / 8;
-            owner.admission().setSwamped(swamped || isNearItsPart);
-        }
     }
 
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */

@@ -61,6 +61,11 @@ public interface Host {
         return workers();
     }
 
+    /** How many heads it could help to open in a second, as one of a bare quorum, on the cores that it has lately been able to get. */
+    default int headsPerSecond() {
+        return 140_000;
+    }
+
     /** The most memory that the process may have. It takes no more entries than it could open in that. */
     default long heapBytes() {
         return Long.MAX_VALUE;

@@ -21,6 +21,8 @@ public final class Liveness {
     private final boolean[] active;
     private final boolean[] resting;
     private final int[] lotsThatFit;
+    private final int[] headsPerSecond;
+    private int quorumHeadsPerSecond;
     private long beats;
     private int beatsToLeaveOut;
     private int firstAsked;
@@ -35,6 +37,8 @@ public final class Liveness {
         this.active = new boolean[cluster.size() + 1];
         this.resting = new boolean[cluster.size() + 1];
         this.lotsThatFit = new int[cluster.size() + 1];
+        this.headsPerSecond = new int[cluster.size() + 1];
+        this.quorumHeadsPerSecond = host.headsPerSecond();
         this.firstAsked = self;
         Arrays.fill(lotsThatFit, Integer.MAX_VALUE);
         Arrays.setAll(clocks, _ -> new PeerClock(host));
@@ -50,6 +54,7 @@ public final class Liveness {
         active[validator] = beat.active();
         resting[validator] = beat.resting();
         lotsThatFit[validator] = beat.lotsThatFit();
+        headsPerSecond[validator] = beat.headsPerSecond();
         backlogNs[validator] = Math.clamp(beat.backlogNs(), 0, Timer.LONGEST_BACKLOG.ns());
     }
 
@@ -57,12 +62,21 @@ public final class Liveness {
     public void beat(
             boolean isActive, long ownBacklogNs, boolean mayRest, int ownLotsThatFit, Consumer<Message> broadcast) {
         beats++;
+        int[] rates = living().stream()
+                .filter(this::voting)
+                .mapToInt(it -> headsPerSecond[it])
+                .sorted()
+                .toArray();
+        if (rates.length >= cluster.quorum()) {
+            quorumHeadsPerSecond = rates[rates.length - cluster.quorum()];
+        }
         boolean rests = mayRest && living().stream().allMatch(other -> other == self || active[other]);
         if (rests && beatsToLeaveOut > 0) {
             beatsToLeaveOut--;
         } else {
             beatsToLeaveOut = rests ? REST_BEATS - 1 : 0;
-            broadcast.accept(new Message.Heartbeat(host.wallNs(), isActive, ownBacklogNs, rests, ownLotsThatFit));
+            broadcast.accept(new Message.Heartbeat(
+                    host.wallNs(), isActive, ownBacklogNs, rests, ownLotsThatFit, host.headsPerSecond()));
         }
     }
 
@@ -95,6 +109,11 @@ public final class Liveness {
     /** How far behind it last said that it is with its share of an opening. */
     public long backlogNs(int validator) {
         return backlogNs[validator];
+    }
+
+    /** How fast the quickest quorum says that it can open. Liars cannot make that more than an honest validator says. */
+    public int quorumHeadsPerSecond() {
+        return quorumHeadsPerSecond;
     }
 
     /** How many of the living peers last said that they have no room for so many lots in all. */

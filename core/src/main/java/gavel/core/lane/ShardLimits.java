@@ -11,11 +11,11 @@ public final class ShardLimits {
      */
     public static final int ENTRIES_PER_SHARD = 9_000_000;
 
-    /**
-     * How many of those may still need their check or their shares. Each validator's lanes have an equal part of this too, so six
-     * liars of 21 can leave a million entries for after the close, which is 10 s of work for four cores.
-     */
-    private static final int UNSHARED_PER_SHARD = 3_600_000;
+    /** What is left without shares at the close must be opened in so long. */
+    private static final int SECONDS_TO_OPEN = 20;
+
+    /** A lane has about so many in flight and unchecked at its fastest, so less would stop bids that need no shares at all. */
+    private static final int LEAST_UNSHARED_PER_OWNER = 16_384;
 
     /** A lot's name, reserve and result take about as much memory as so many entries. */
     public static final int ENTRIES_PER_LOT = 2;
@@ -153,8 +153,15 @@ public final class ShardLimits {
                 entriesIn(self.host().heapBytes()), self.cluster().quorum());
     }
 
+    /** An honest owner takes no more bids while so many of its entries may need a check or shares. It is an equal part of what a quorum opens in time. */
+    public static int openableInTimePerOwner(Self self) {
+        long inAll = (long) SECONDS_TO_OPEN * self.liveness().quorumHeadsPerSecond();
+        return Math.clamp(inAll / self.cluster().size(), LEAST_UNSHARED_PER_OWNER, ENTRIES_PER_SHARD);
+    }
+
+    /** Past so many, any owner's entries get no vote. The margin is for those that an honest one had already taken. */
     public static int unsharedPerOwner(Self self) {
-        return UNSHARED_PER_SHARD / self.cluster().size();
+        return openableInTimePerOwner(self) + UNCERTIFIED_PER_OWNER;
     }
 
     public static int entriesPerOwner(Self self) {

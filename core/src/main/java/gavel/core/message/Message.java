@@ -39,9 +39,10 @@ public sealed interface Message
      * @param backlogNs how long its oldest job of an opening has waited
      * @param resting whether the sender has nothing near, and will send these less often
      * @param lotsThatFit how many lots the sender has room for, in all unsettled auctions together
+     * @param headsPerSecond the sender's {@link gavel.core.host.Host#headsPerSecond}
      */
     @Tag(1)
-    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit)
+    record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond)
             implements Message {}
 
     /** Asks for an {@link Echo}, to learn how far behind the receiver's bulk link to the sender is. */

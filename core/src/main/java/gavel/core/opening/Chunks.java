@@ -90,15 +90,6 @@ final class Chunks {
         deferral.takeDue(turns.closed()).forEach(this::makeDue);
     }
 
-    /** Those that are held back are too few to count. */
-    boolean hasMoreUncombinedHeadsThan(long limit) {
-        return (long) uncombined.size() * ChunkId.MAX_SIZE > limit
-                && uncombined.values().stream()
-                                .mapToLong(state -> state.headCount(finder.heads()))
-                                .sum()
-                        > limit;
-    }
-
     /** The entries in whole chunks, less the heads that have no combination. */
     Map<Integer, Integer> sharedByOwner() {
         Map<Integer, Integer> shared = new HashMap<>(foundByOwner);

@@ -68,7 +68,7 @@ final class Deferral {
             inAll += count;
             int ofOwner = byOwner.merge(state.id.lane().map(LaneId::owner).orElse(0), count, Integer::sum);
             if (inAll > self.host().threshold(Threshold.DEFERRED_HEADS)
-                    || ofOwner > ShardLimits.unsharedPerOwner(self) / 4) {
+                    || ofOwner > ShardLimits.openableInTimePerOwner(self) / 2) {
                 due.add(state);
             }
         }

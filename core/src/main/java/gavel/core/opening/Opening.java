@@ -79,6 +79,7 @@ public final class Opening {
     private final Witnesses witnesses;
     private final Unblinder unblinder;
     private final Follower follower;
+    private final SharedCounts sharedCounts;
     private final Set<Step> reached = EnumSet.noneOf(Step.class);
     private @Nullable Conditions conditions;
     private @Nullable Opened opened;
@@ -130,6 +131,7 @@ public final class Opening {
                 finder,
                 chunks);
 
+        sharedCounts = new SharedCounts(self.store(), auction.id());
         laneEnds = new LaneEnds(parts, lanes);
         sharer = new Sharer(parts, this::review);
         combinations = new CombinationStore(parts, this::progress);
@@ -263,13 +265,9 @@ public final class Opening {
                         .orElse(0);
     }
 
-    public boolean hasMoreUnsharedHeadsThan(long limit) {
-        return parts.chunks().hasMoreUncombinedHeadsThan(limit);
-    }
-
     /** How many of each validator's entries have their shares, or need none. */
     public Map<Integer, Integer> sharedByOwner() {
-        return parts.chunks().sharedByOwner();
+        return sharedCounts.update(parts.chunks().sharedByOwner());
     }
 
     public void stop() {

@@ -20,6 +20,11 @@ public final class Tables {
 
     public record Reserves(List<Ciphertext> sealed) {}
 
+    public record SharedCount(int owner, int entries) {}
+
+    /** By auction and owner. */
+    static final Table<SharedCount> SHARED = new Table<>("opening.shared", SharedCount.class);
+
     /** By auction and chunk. Each was verified before it was stored. */
     static final Table<Combination> COMBINATIONS = new Table<>("opening.combination", Combination.class);
 

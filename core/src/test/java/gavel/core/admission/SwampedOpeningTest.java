@@ -20,7 +20,7 @@ class SwampedOpeningTest {
         int shared =
                 ShardLimits.entriesPerOwner(behind.self) - 500_000 - ShardLimits.unsharedPerOwner(behind.self) + 1_000;
         behind.lanes.setShared(Map.of(1, shared));
-        behind.lanes.setSwamped(false);
+
         assertThat(ChangesTest.send(behind, all(bidOn(2, 1, 1), withdrawal(1, 2))))
                 .containsExactly("busy", "receipt");
     }
@@ -28,10 +28,10 @@ class SwampedOpeningTest {
     @Test
     void bidsWaitUntilTheSharesHaveCaughtUpAndWithdrawalsDoNot() {
         assertThat(ChangesTest.send(bench, bidOn(1, 1, 1))).containsExactly("receipt");
-        bench.lanes.setSwamped(true);
+        bench.lanes.setShared(Map.of(1, -ShardLimits.openableInTimePerOwner(bench.self)));
         assertThat(ChangesTest.send(bench, all(bidOn(2, 1, 1), withdrawal(1, 2))))
                 .containsExactly("busy", "receipt");
-        bench.lanes.setSwamped(false);
+        bench.lanes.setShared(Map.of());
         assertThat(ChangesTest.send(bench, bidOn(2, 1, 1))).containsExactly("receipt");
     }
 }

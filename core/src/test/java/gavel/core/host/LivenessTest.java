@@ -15,6 +15,17 @@ class LivenessTest {
     private final Liveness liveness = new Liveness(TestCluster.of(4, 3, 1).cluster(), 1, host);
 
     @Test
+void aShardOpensAsFastAsTheSlowestOfItsQuickestQuorum() {
+int[] rates = {60_000, Integer.MAX_VALUE, 0, 40_000};
+for (int validator = 1; validator <= rates.length; validator++) {
+liveness.heard(validator);
+liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), true, 0, false, 0, rates[validator - 1]));
+}
+liveness.beat(true, 0, false, 0, _ -> {});
+assertThat(liveness.quorumHeadsPerSecond()).isEqualTo(40_000);
+}
+
+@Test
     void aRestingPeerMayBeSilentForLonger() {
         hear(2, true, true);
         hear(3, true, true);
@@ -32,7 +43,7 @@ class LivenessTest {
     @Test
     void aPauseOfThisProcessDoesNotMakeItsClockSeemFast() {
         List.of(2, 3, 4).forEach(peer -> hear(peer, true, false));
-        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0);
+        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0, 0);
         host.runMs(5_000);
         for (int peer : List.of(2, 3, 4)) {
             liveness.heard(peer);
@@ -44,7 +55,7 @@ class LivenessTest {
     @Test
     void norDoHeartbeatsThatWaitedInALink() {
         hear(2, true, false);
-        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0);
+        Message.Heartbeat waiting = new Message.Heartbeat(host.wallNs(), true, 0, false, 0, 0);
         host.runMs(5_000);
         beats(20, false);
         liveness.heartbeat(2, waiting);
@@ -58,7 +69,7 @@ class LivenessTest {
         for (int beat = 0; beat < 12; beat++) {
             host.runMs(Timer.HEARTBEAT.duration().toMillis());
             beats(1, false);
-            liveness.heartbeat(2, new Message.Heartbeat(host.wallNs() - minuteNs, true, 0, false, 0));
+            liveness.heartbeat(2, new Message.Heartbeat(host.wallNs() - minuteNs, true, 0, false, 0, 0));
         }
         assertThat(liveness.clockAheadNs(2)).isEqualTo(-minuteNs);
     }
@@ -95,7 +106,7 @@ class LivenessTest {
 
     private void hear(int validator, boolean active, boolean resting) {
         liveness.heard(validator);
-        liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), active, 0, resting, 0));
+        liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), active, 0, resting, 0, 0));
     }
 
     /** Whether each heartbeat that so many beats send says that it rests. */

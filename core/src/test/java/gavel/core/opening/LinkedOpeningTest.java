@@ -102,11 +102,11 @@ class LinkedOpeningTest {
 
         all.tamper = sent -> sent.message() instanceof Ask ? null : sent;
         all.agenda.runFor(ofSeconds(1));
-        assertThat(all.member(1).opening.hasMoreUnsharedHeadsThan(10)).isTrue();
+
         int before = all.member(1).opening.sharedByOwner().getOrDefault(Day.BUSY.owner(), 0);
         all.tamper = sent -> sent;
         all.runToClose();
-        assertThat(all.member(1).opening.hasMoreUnsharedHeadsThan(10)).isFalse();
+
         assertThat(all.member(1).opening.sharedByOwner().get(Day.BUSY.owner())).isGreaterThan(before + 10);
     }
 

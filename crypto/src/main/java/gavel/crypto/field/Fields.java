@@ -16,6 +16,11 @@ public interface Fields {
         Warmer.INSTANCE.start();
     }
 
+    /** About how many times as long arithmetic takes on this machine as with 512-bit vectors, once it is warm. */
+    static int slowness() {
+        return Warmer.INSTANCE.slowness();
+    }
+
     static boolean vectorsAreWarm() {
         return Warmer.INSTANCE.isWarm();
     }

@@ -43,6 +43,7 @@ final class Warmer {
     private final AtomicBoolean started = new AtomicBoolean();
     private final AtomicLong coldOperations = new AtomicLong();
     private volatile boolean warm;
+    private volatile int slowness = 1;
 
     private Warmer() {}
 
@@ -66,9 +67,16 @@ final class Warmer {
         return warm;
     }
 
+    /** It is 1 until the thread has looked at the machine. */
+    int slowness() {
+        return slowness;
+    }
+
     private void run() {
+        boolean suits = machineSuits();
+        slowness = !suits ? 7 : vectorField(1) instanceof WideField ? 1 : 2;
         try {
-            if (machineSuits() && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
+            if (suits && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
                 keepWarm(threads);
             }
         } catch (InterruptedException e) {

@@ -1,14 +1,13 @@
 package gavel.node.host;
 
-import com.sun.management.OperatingSystemMXBean;
 import gavel.core.host.Host;
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.crypto.field.Fields;
 import gavel.node.net.Network;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,8 +21,8 @@ import java.util.random.RandomGenerator;
 public record ProcessHost(
         CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter, RandomGenerator random)
         implements Host {
-    private static final OperatingSystemMXBean SYSTEM =
-            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    /** With the check of its signature and its traffic, a head takes each of a bare quorum 50 µs. */
+    private static final int HEADS_PER_CORE_SECOND = 20_000;
 
     public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
         this(core, pool, network, store, meter, new SecureRandom());
@@ -46,7 +45,7 @@ public record ProcessHost(
 
     @Override
     public long cpuNs() {
-        return SYSTEM.getProcessCpuTime();
+        return CpuTimes.ownNs();
     }
 
     @Override
@@ -90,6 +89,11 @@ public record ProcessHost(
     @Override
     public void doze(int arrivals, Duration longest) {
         core.doze(arrivals, longest);
+    }
+
+    @Override
+    public int headsPerSecond() {
+        return (int) (HEADS_PER_CORE_SECOND * pool.cores() / Fields.slowness());
     }
 
     @Override

@@ -18,13 +18,18 @@ import java.util.concurrent.TimeUnit;
  * run at a higher niceness, and the kernel takes a core from them in the middle of a job.
  */
 public final class Workers implements AutoCloseable {
+    private static final long LATELY_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final Map<Priority, ThreadPoolExecutor> pools = new EnumMap<>(Priority.class);
     private final int count;
     private final SpareCores spare;
+    private final CpuTimes lately = cpuTimes();
+    private double cores;
 
     public Workers(int count) {
         this.count = count;
-        this.spare = new SpareCores(Path.of("/proc/stat"), count);
+        this.spare = new SpareCores(cpuTimes(), count);
+        this.cores = count;
         for (Priority priority : Priority.values()) {
             ThreadFactory named = Thread.ofPlatform()
                     .name(priority.name().toLowerCase(Locale.ROOT) + "-", 1)
@@ -56,6 +61,16 @@ public final class Workers implements AutoCloseable {
         return spare.jobs(System.nanoTime());
     }
 
+    /** The cores that this process has lately used, and those that it could have. For one thread. */
+    double cores() {
+        long nowNs = System.nanoTime();
+        if (lately.isOlderThan(LATELY_NS, nowNs)) {
+            CpuTimes.Use use = lately.measure(nowNs);
+            cores = Math.min(count, use.own() + use.idle());
+        }
+        return cores;
+    }
+
     public int waiting(Priority priority) {
         return pool(priority).getQueue().size();
     }
@@ -67,6 +82,10 @@ public final class Workers implements AutoCloseable {
     @Override
     public void close() {
         pools.values().forEach(ThreadPoolExecutor::shutdownNow);
+    }
+
+    private static CpuTimes cpuTimes() {
+        return new CpuTimes(Path.of("/proc"), CpuTimes::ownNs);
     }
 
     private ThreadPoolExecutor pool(Priority priority) {

@@ -15,31 +15,43 @@ class SpareCoresTest {
     @TempDir
     private Path folder;
 
-    /** Loads are in hundredths of a core, on four cores. */
+    private long ownNs;
+
+    /** Loads are in hundredths of a core. The process may run on four cores, and a fifth is always idle. */
     @ParameterizedTest
     @CsvSource({"0, 0, 3.36", "150, 0, 1.86", "230, 0, 1.06", "150, 100, 0.86", "350, 0, 0"})
     void jobsGetWhatOtherWorkAndNeighboursLeaveOfFiveSixths(int other, int stolen, double expected) throws IOException {
-        Path stat = folder.resolve("stat");
-        SpareCores spare = new SpareCores(stat, 4);
-        long nice = 0;
-        long idle = 0;
+        assertThat(meanJobs(other, 400 - stolen)).isCloseTo(expected, within(0.05));
+    }
+
+    @Test
+    void aQuotaCountsHoweverIdleTheHostIs() throws IOException {
+        assertThat(meanJobs(150, 6400)).isCloseTo(1.86, within(0.05));
+    }
+
+    private double meanJobs(int other, int free) throws IOException {
+        Files.writeString(
+                Files.createDirectory(folder.resolve("self")).resolve("status"), "Cpus_allowed_list:\t1-3,7\n");
+        SpareCores spare = new SpareCores(new CpuTimes(folder, () -> ownNs), 4);
+        long idle = 1;
         int jobs = 0;
         int total = 0;
-        for (int period = 1; period <= 150; period++) {
-            int used = Math.min(100 * jobs, 400 - other - stolen);
-            nice += used;
-            idle += 400 - other - stolen - used;
+        for (int second = 1; second <= 150; second++) {
+            int used = Math.min(100 * jobs + other, Math.min(400, free));
+            ownNs += used * 10_000_000L;
+            idle += free - used;
             Files.writeString(
-                    stat,
-                    "cpu  %d %d 0 %d 0 0 0 %d 0 0\ncpu0\n".formatted(period * other, nice, idle, period * stolen));
-            jobs = spare.jobs(period * 50_000_000L);
-            total += period > 50 ? jobs : 0;
+                    folder.resolve("stat"),
+                    "cpu  0\ncpu0 0 0 0 %d 0\ncpu3 0 0 0 %d 0\nintr 0\n".formatted(100 * second, idle));
+            jobs = spare.jobs(second * 1_000_000_000L);
+            total += second > 50 ? jobs : 0;
         }
-        assertThat(total / 100.0).isCloseTo(expected, within(0.05));
+        return total / 100.0;
     }
 
     @Test
     void nothingIsHeldBackWhereTheKernelDoesNotSay() {
-        assertThat(new SpareCores(folder.resolve("absent"), 4).jobs(0)).isEqualTo(4);
+        assertThat(new SpareCores(new CpuTimes(folder.resolve("absent"), () -> 0), 4).jobs(0))
+                .isEqualTo(4);
     }
 }

@@ -58,6 +58,11 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
+    public int headsPerSecond() {
+        return host.headsPerSecond();
+    }
+
+    @Override
     public int spareWorkers() {
         return host.spareWorkers();
     }

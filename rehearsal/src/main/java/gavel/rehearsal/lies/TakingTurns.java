@@ -66,7 +66,12 @@ final class TakingTurns implements Deceit {
                 onward.accept(
                         to,
                         new Message.Heartbeat(
-                                beat.wallNs(), beat.active(), BACKLOG.toNanos(), false, beat.lotsThatFit()));
+                                beat.wallNs(),
+                                beat.active(),
+                                BACKLOG.toNanos(),
+                                false,
+                                beat.lotsThatFit(),
+                                beat.headsPerSecond()));
             default -> onward.accept(to, message);
         }
     }

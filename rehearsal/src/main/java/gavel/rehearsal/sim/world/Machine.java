@@ -178,7 +178,12 @@ public final class Machine {
                 to,
                 message instanceof Message.Heartbeat beat && beat.backlogNs() < leastBacklogNs
                         ? new Message.Heartbeat(
-                                beat.wallNs(), beat.active(), leastBacklogNs, beat.resting(), beat.lotsThatFit())
+                                beat.wallNs(),
+                                beat.active(),
+                                leastBacklogNs,
+                                beat.resting(),
+                                beat.lotsThatFit(),
+                                beat.headsPerSecond())
                         : message);
     }
 

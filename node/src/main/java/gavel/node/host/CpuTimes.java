@@ -1,0 +1,76 @@
+package gavel.node.host;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Measures how many cores this process has used, and how many of those that it may run on were idle. For one thread. */
+final class CpuTimes {
+    private static final OperatingSystemMXBean SYSTEM =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
+    private static final long NS_PER_JIFFY = 10_000_000;
+
+    /** Both are in cores. Time that the host steals is in neither. */
+    record Use(double own, double idle) {}
+
+    private record Reading(long atNs, long ownNs, long idleNs) {}
+
+    private final Path proc;
+    private final LongSupplier ownNs;
+    private Reading last = new Reading(Long.MIN_VALUE, 0, 0);
+
+    /** {@code proc} is Linux's /proc. */
+    CpuTimes(Path proc, LongSupplier ownNs) {
+        this.proc = proc;
+        this.ownNs = ownNs;
+    }
+
+    static long ownNs() {
+        return SYSTEM.getProcessCpuTime();
+    }
+
+    boolean isOlderThan(long periodNs, long nowNs) {
+        return nowNs >= last.atNs + periodNs;
+    }
+
+    /** Since the last call. At the first, and where the kernel does not say, there is no end of idle cores. */
+    Use measure(long nowNs) {
+        Reading before = last;
+        last = new Reading(nowNs, ownNs.getAsLong(), idleNs());
+        double spanNs = nowNs - before.atNs;
+        return before.idleNs == 0 || last.idleNs < before.idleNs
+                ? new Use(0, Double.POSITIVE_INFINITY)
+                : new Use((last.ownNs - before.ownNs) / spanNs, (last.idleNs - before.idleNs) / spanNs);
+    }
+
+    /** A processor's line has its times for user, nice, system, idle and waiting for a disk, and then more. */
+    private long idleNs() {
+        try (Stream<String> lines = Files.lines(proc.resolve("stat"))) {
+            BitSet allowed = allowed();
+            return lines.skip(1)
+                    .takeWhile(line -> line.startsWith("cpu"))
+                    .map(line -> line.substring("cpu".length()).split(" ", -1))
+                    .filter(times -> allowed.get(Integer.parseInt(times[0])))
+                    .mapToLong(times -> NS_PER_JIFFY * (Long.parseLong(times[4]) + Long.parseLong(times[5])))
+                    .sum();
+        } catch (IOException notLinux) {
+            return 0;
+        }
+    }
+
+    private BitSet allowed() throws IOException {
+        BitSet allowed = new BitSet();
+        Files.readAllLines(proc.resolve("self/status")).stream()
+                .filter(line -> line.startsWith("Cpus_allowed_list:"))
+                .flatMap(line -> Stream.of(line.split("[\\s,]+")).skip(1))
+                .map(range -> range.split("-", -1))
+                .forEach(ends -> allowed.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1));
+        return allowed;
+    }
+}
