@@ -36,8 +36,9 @@ export class Envelopes {
     return { u: this.uOf(r), k: this.key.multiply(r).toBytes() };
   }
 
-  /** Shows that the sealer knew `r`, and binds the ciphertext to `label`. `s` must be random. */
-  prove(label: Hex, u: Uint8Array, body: Uint8Array, r: bigint, s: bigint): Uint8Array {
+  /** Shows that the sealer knew `r`, and binds the ciphertext to `label`. The nonce differs for two bids even if `random` repeats. */
+  prove(label: Hex, u: Uint8Array, body: Uint8Array, r: bigint, random: bigint): Uint8Array {
+    const s = (random + scalar(hexToBytes(hash("tdh2-nonce", numberToBytesLE(r, SCALAR_BYTES), body)))) % ORDER;
     const points = [this.second.multiply(r), Point.BASE.multiply(s), this.second.multiply(s)];
     const commitments = concatBytes(...points.map((point) => point.toBytes()));
     const e = bytesToNumberLE(hexToBytes(hash("tdh2-challenge", this.sealingKey, label, u, commitments, body)));

@@ -1,5 +1,6 @@
 package gavel.crypto.tdh2;
 
+import java.util.function.BiFunction;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.FixedBase;
 import gavel.crypto.group.Group;
@@ -31,7 +32,8 @@ public final class Tdh2 {
     public static final int MAX_MESSAGE_BYTES = Digest.SIZE;
 
     private static final Domain GENERATOR = new Domain("tdh2-generator");
-    private static final Domain MASK = new Domain("tdh2-mask");
+    private static final Domain NONCE = new Domain("tdh2-nonce");
+private static final Domain MASK = new Domain("tdh2-mask");
     private static final Domain CHALLENGE = new Domain("tdh2-challenge");
 
     /** H. It comes from a hash, so nobody knows its logarithm. */
@@ -67,26 +69,40 @@ public final class Tdh2 {
      */
     public static List<Ciphertext> seal(
             ThresholdKey key, List<byte[]> messages, List<Scalar> r, Labeller labeller, RandomGenerator random) {
-        return seal(key, r, (i, u, k) -> unmask(u, k, messages.get(i)), labeller, random);
+        return seal(key, r, (i, u, k) -> unmask(u, k, messages.get(i)), labeller, (_, _) -> Scalar.random(random));
     }
 
-    /** The same with a mask of the caller's. */
+    /**
+     * The same with a mask of the caller's. Two proofs with one nonce would give r away, so here the nonce also depends on r
+     * and the body, in case a restored machine draws the same bytes twice.
+     */
     public static List<Ciphertext> seal(
             ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, RandomGenerator random) {
+return seal(key, r, masker, labeller, (secret, body) -> Scalar.random(random).add(nonceOffset(secret, body)));
+}
+
+private static Scalar nonceOffset(Scalar r, byte[] body) {
+MessageDigest sha = NONCE.start();
+sha.update(r.bytes());
+return Scalar.reduce(sha.digest(body));
+}
+
+private static List<Ciphertext> seal(ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, BiFunction<Scalar, byte[], Scalar> nonce) {
         Group group = Group.standard();
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
         int count = r.size();
-        List<Scalar> s =
-                Stream.generate(() -> Scalar.random(random)).limit(count).toList();
+        
         Elements u = multiples(group.generator(), r);
         Elements k = multiples(group.fixedBase(key.key()), r);
-        Elements uBar = multiples(second, r);
+        List<byte[]> bodies = IntStream.range(0, count).mapToObj(i -> masker.body(i, u.get(i), k.get(i))).toList();
+List<Scalar> s = IntStream.range(0, count).mapToObj(i -> nonce.apply(r.get(i), bodies.get(i))).toList();
+Elements uBar = multiples(second, r);
         Elements w = multiples(group.generator(), s);
         Elements wBar = multiples(second, s);
 
         List<Ciphertext> sealed = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
-            byte[] body = masker.body(i, u.get(i), k.get(i));
+            byte[] body = bodies.get(i);
             byte[] proof = new byte[Proof.SIZE];
             uBar.get(i).write(proof, Proof.U_BAR);
             w.get(i).write(proof, Proof.W);

@@ -1,5 +1,6 @@
 package gavel.protocol.bid;
 
+import gavel.crypto.group.Element;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -63,7 +64,17 @@ class SealerTest {
         assertThat(dated.line(0, dated.slot(MONDAY, 0, 0))).isEqualTo(Line.startOf(slot));
     }
 
-    @Test
+    /** With one r and one nonce, the two proofs would give r away, and with it both amounts. */
+@Test
+void twoWriteOnlyBidsFromTheSameRandomBytesHaveDifferentNonces() {
+List<Element> commitments = Stream.of(190, 50)
+.map(cents -> sealer.sealWriteOnly(List.of(bid(anna, cents)), new Random(7)))
+.map(entry -> Element.read(entry.ciphertext(0).proof().bytes(), Element.SIZE))
+.toList();
+assertThat(commitments).doesNotHaveDuplicates();
+}
+
+@Test
     void aQuantityIsSealedWithItsPriceAndGetsAnROfItsOwn() {
         Entries one = sealer.seal(List.of(bid(anna, 190).withMegawatts(70)), new Random(7));
         Entries other = sealer.seal(List.of(bid(anna, 190).withMegawatts(Integer.MAX_VALUE)), new Random(7));
