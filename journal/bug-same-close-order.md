@@ -15,3 +15,7 @@ a cancellation of the second would have had to refuse that block too. `CloseTime
 **Cost.** Each further auction of a group has its cuts logged one block later. While the first has no cut the others wait, until it has or is cancelled.
 
 **Tests.** `SameCloseTest` and `CloseTimesTest.auctionsThatCloseTogetherEachHaveTheirTimes`. The script `log-same-close-out-of-order` passes unchanged.
+
+**The same fault for different closes.** A later tester split the validators across two closes, and the later auction took the funds of a winner in the
+earlier one. The first fix had assumed that different closes keep their order by themselves. A cut now waits for every auction with an earlier close too. If that one was
+listed later, its cuts are not enough, since the ledger takes the first listed of those that have theirs. The wait is then for its close entry.

@@ -220,8 +220,9 @@ final class Pool {
             }
         }
         for (Waiting entry : waiting.values()) {
-            if (entry.early) {
-                entry.early = ledger.mustWait(entry.command);
+            boolean wasEarly = entry.early;
+entry.early = ledger.mustWait(entry.command);
+if (wasEarly) {
                 entry.sinceNs = self.host().monotonicNs();
             } else if (entry.excuses > 0) {
                 entry.excuses--;
