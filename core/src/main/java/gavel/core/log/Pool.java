@@ -221,8 +221,8 @@ final class Pool {
         }
         for (Waiting entry : waiting.values()) {
             boolean wasEarly = entry.early;
-entry.early = ledger.mustWait(entry.command);
-if (wasEarly) {
+            entry.early = ledger.mustWait(entry.command);
+            if (wasEarly) {
                 entry.sinceNs = self.host().monotonicNs();
             } else if (entry.excuses > 0) {
                 entry.excuses--;

@@ -15,17 +15,18 @@ class LivenessTest {
     private final Liveness liveness = new Liveness(TestCluster.of(4, 3, 1).cluster(), 1, host);
 
     @Test
-void aShardOpensAsFastAsTheSlowestOfItsQuickestQuorum() {
-int[] rates = {60_000, Integer.MAX_VALUE, 0, 40_000};
-for (int validator = 1; validator <= rates.length; validator++) {
-liveness.heard(validator);
-liveness.heartbeat(validator, new Message.Heartbeat(host.wallNs(), true, 0, false, 0, rates[validator - 1]));
-}
-liveness.beat(true, 0, false, 0, _ -> {});
-assertThat(liveness.quorumHeadsPerSecond()).isEqualTo(40_000);
-}
+    void aShardOpensAsFastAsTheSlowestOfItsQuickestQuorum() {
+        int[] rates = {60_000, Integer.MAX_VALUE, 0, 40_000};
+        for (int validator = 1; validator <= rates.length; validator++) {
+            liveness.heard(validator);
+            liveness.heartbeat(
+                    validator, new Message.Heartbeat(host.wallNs(), true, 0, false, 0, rates[validator - 1]));
+        }
+        liveness.beat(true, 0, false, 0, _ -> {});
+        assertThat(liveness.quorumHeadsPerSecond()).isEqualTo(40_000);
+    }
 
-@Test
+    @Test
     void aRestingPeerMayBeSilentForLonger() {
         hear(2, true, true);
         hear(3, true, true);

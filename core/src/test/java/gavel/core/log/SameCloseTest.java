@@ -50,36 +50,38 @@ class SameCloseTest {
     }
 
     @Test
-void auctionsCloseInTheOrderOfTheirClosesHoweverTheyWereListedOrCut() {
-net.log(1).submit(market.order(market.list("earlier", 1)));
-net.msUntilHeight(3);
-cut("first", 0);
-cut("first", 1);
-cut("earlier", 0);
-net.runMs(10_000);
-assertThat(stages()).containsOnly(Stage.OPEN);
+    void auctionsCloseInTheOrderOfTheirClosesHoweverTheyWereListedOrCut() {
+        net.log(1).submit(market.order(market.list("earlier", 1)));
+        net.msUntilHeight(3);
+        cut("first", 0);
+        cut("first", 1);
+        cut("earlier", 0);
+        net.runMs(10_000);
+        assertThat(stages()).containsOnly(Stage.OPEN);
 
-cut("earlier", 1);
-net.runMs(1000);
-assertThat(stages()).containsExactly(Stage.OPEN, Stage.OPEN, Stage.CLOSED);
-}
+        cut("earlier", 1);
+        net.runMs(1000);
+        assertThat(stages()).containsExactly(Stage.OPEN, Stage.OPEN, Stage.CLOSED);
+    }
 
-/** The ledger takes the first listed of those that have all their cuts when a settlement comes. */
-@Test
-void aLaterCloseGetsNoCutWhileAnEarlierOneQueuesForItsCloseEntry() {
-net.log(1).submit(market.order(market.list("late", 9)));
-net.msUntilHeight(3);
-net.log(1).submit(market.order(market.list("early", 5)));
-net.msUntilHeight(4);
-for (String name : List.of("first", "second", "late", "early")) {
-cut(name, 0);
-cut(name, 1);
-}
-net.runMs(2000);
-assertThat(net.log(1).ledger().unsettled()).map(auction -> auction.cut(0).isPresent()).containsExactly(true, true, false, true);
-}
+    /** The ledger takes the first listed of those that have all their cuts when a settlement comes. */
+    @Test
+    void aLaterCloseGetsNoCutWhileAnEarlierOneQueuesForItsCloseEntry() {
+        net.log(1).submit(market.order(market.list("late", 9)));
+        net.msUntilHeight(3);
+        net.log(1).submit(market.order(market.list("early", 5)));
+        net.msUntilHeight(4);
+        for (String name : List.of("first", "second", "late", "early")) {
+            cut(name, 0);
+            cut(name, 1);
+        }
+        net.runMs(2000);
+        assertThat(net.log(1).ledger().unsettled())
+                .map(auction -> auction.cut(0).isPresent())
+                .containsExactly(true, true, false, true);
+    }
 
-@Test
+    @Test
     void theSecondClosesIfTheFirstIsCancelled() {
         cut("second", 0);
         cut("second", 1);

@@ -12,6 +12,8 @@ class SharedCountsTest {
     void aLaterBootKnowsWhatHadSharesBeforeItHasGoneOverThem() {
         ManualHost disk = new ManualHost();
         var _ = new SharedCounts(disk, Digest.ZERO).update(Map.of(1, 90_000, 2, 50_000));
+        disk.afterSync(() -> {});
+        disk.runMs(100);
         assertThat(new SharedCounts(disk, Digest.ZERO).update(Map.of(2, 50_001, 3, 7)))
                 .isEqualTo(Map.of(1, 90_000, 2, 50_001, 3, 7));
     }

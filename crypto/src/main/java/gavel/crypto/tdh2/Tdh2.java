@@ -1,6 +1,5 @@
 package gavel.crypto.tdh2;
 
-import java.util.function.BiFunction;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.FixedBase;
 import gavel.crypto.group.Group;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,7 +33,7 @@ public final class Tdh2 {
 
     private static final Domain GENERATOR = new Domain("tdh2-generator");
     private static final Domain NONCE = new Domain("tdh2-nonce");
-private static final Domain MASK = new Domain("tdh2-mask");
+    private static final Domain MASK = new Domain("tdh2-mask");
     private static final Domain CHALLENGE = new Domain("tdh2-challenge");
 
     /** H. It comes from a hash, so nobody knows its logarithm. */
@@ -78,25 +78,39 @@ private static final Domain MASK = new Domain("tdh2-mask");
      */
     public static List<Ciphertext> seal(
             ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, RandomGenerator random) {
-return seal(key, r, masker, labeller, (secret, body) -> Scalar.random(random).add(nonceOffset(secret, body)));
-}
+        return seal(
+                key,
+                r,
+                masker,
+                labeller,
+                (secret, body) -> Scalar.random(random).add(nonceOffset(secret, body)));
+    }
 
-private static Scalar nonceOffset(Scalar r, byte[] body) {
-MessageDigest sha = NONCE.start();
-sha.update(r.bytes());
-return Scalar.reduce(sha.digest(body));
-}
+    private static Scalar nonceOffset(Scalar r, byte[] body) {
+        MessageDigest sha = NONCE.start();
+        sha.update(r.bytes());
+        return Scalar.reduce(sha.digest(body));
+    }
 
-private static List<Ciphertext> seal(ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, BiFunction<Scalar, byte[], Scalar> nonce) {
+    private static List<Ciphertext> seal(
+            ThresholdKey key,
+            List<Scalar> r,
+            Masker masker,
+            Labeller labeller,
+            BiFunction<Scalar, byte[], Scalar> nonce) {
         Group group = Group.standard();
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
         int count = r.size();
-        
+
         Elements u = multiples(group.generator(), r);
         Elements k = multiples(group.fixedBase(key.key()), r);
-        List<byte[]> bodies = IntStream.range(0, count).mapToObj(i -> masker.body(i, u.get(i), k.get(i))).toList();
-List<Scalar> s = IntStream.range(0, count).mapToObj(i -> nonce.apply(r.get(i), bodies.get(i))).toList();
-Elements uBar = multiples(second, r);
+        List<byte[]> bodies = IntStream.range(0, count)
+                .mapToObj(i -> masker.body(i, u.get(i), k.get(i)))
+                .toList();
+        List<Scalar> s = IntStream.range(0, count)
+                .mapToObj(i -> nonce.apply(r.get(i), bodies.get(i)))
+                .toList();
+        Elements uBar = multiples(second, r);
         Elements w = multiples(group.generator(), s);
         Elements wBar = multiples(second, s);
 

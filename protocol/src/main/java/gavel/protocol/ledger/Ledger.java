@@ -210,18 +210,21 @@ public final class Ledger {
      * Whether a wanted command must wait for a later block: a cut waits until it cannot bring its auction's close entry
      * ahead of one that closes earlier, or at the same time and was listed before. Voters see to it, since older logs have such blocks.
      */
-public boolean mustWait(Command command) {
-return command instanceof Command.Close close
-&& is(close.auction(), auction -> auctions.unsettled().stream().anyMatch(other -> couldOvertake(auction, close.shard(), other)));
-}
+    public boolean mustWait(Command command) {
+        return command instanceof Command.Close close
+                && is(
+                        close.auction(),
+                        auction -> auctions.unsettled().stream()
+                                .anyMatch(other -> couldOvertake(auction, close.shard(), other)));
+    }
 
-/** Of the auctions that have all their cuts, the one listed first gets the next close entry. */
-private static boolean couldOvertake(Auction auction, int shard, Auction other) {
-int order = Long.compare(other.listing().closeNs(), auction.listing().closeNs());
-return other.number() < auction.number()
-? order <= 0 && other.cut(shard).isEmpty()
-: order < 0 && other.stage() == Stage.OPEN;
-}
+    /** Of the auctions that have all their cuts, the one listed first gets the next close entry. */
+    private static boolean couldOvertake(Auction auction, int shard, Auction other) {
+        int order = Long.compare(other.listing().closeNs(), auction.listing().closeNs());
+        return other.number() < auction.number()
+                ? order <= 0 && other.cut(shard).isEmpty()
+                : order < 0 && other.stage() == Stage.OPEN;
+    }
 
     /** What would become of a wanted order if the next block held it alone. It changes nothing. */
     public Outcome judge(Order order) {

@@ -1,10 +1,10 @@
 package gavel.protocol.bid;
 
-import gavel.crypto.group.Element;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
@@ -65,16 +65,16 @@ class SealerTest {
     }
 
     /** With one r and one nonce, the two proofs would give r away, and with it both amounts. */
-@Test
-void twoWriteOnlyBidsFromTheSameRandomBytesHaveDifferentNonces() {
-List<Element> commitments = Stream.of(190, 50)
-.map(cents -> sealer.sealWriteOnly(List.of(bid(anna, cents)), new Random(7)))
-.map(entry -> Element.read(entry.ciphertext(0).proof().bytes(), Element.SIZE))
-.toList();
-assertThat(commitments).doesNotHaveDuplicates();
-}
+    @Test
+    void twoWriteOnlyBidsFromTheSameRandomBytesHaveDifferentNonces() {
+        List<Element> commitments = Stream.of(190, 50)
+                .map(cents -> sealer.sealWriteOnly(List.of(bid(anna, cents)), new Random(7)))
+                .map(entry -> Element.read(entry.ciphertext(0).proof().bytes(), Element.SIZE))
+                .toList();
+        assertThat(commitments).doesNotHaveDuplicates();
+    }
 
-@Test
+    @Test
     void aQuantityIsSealedWithItsPriceAndGetsAnROfItsOwn() {
         Entries one = sealer.seal(List.of(bid(anna, 190).withMegawatts(70)), new Random(7));
         Entries other = sealer.seal(List.of(bid(anna, 190).withMegawatts(Integer.MAX_VALUE)), new Random(7));
