@@ -67,6 +67,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Reading lines](reading-lines.md) | one read gives an account its entries and the time |
 | [Dating](dating.md) | an instruction without a read gets its date from a later one |
 | [A clean slate](clean-slate.md) | a postponement that changes a key or drops a lot voids its bids |
+| [Sweeps and conditional changes](sweeps.md) | an entry says what it means to override, so its sender need not have read it |
 | [Whole books](whole-books.md) | a book restates every row, and only its own call commits it |
 | [Python over the desk](python-over-the-desk.md) | a small package, with the sealing left to the Java process |
 | [A trader's histories](histories.md) | transcripts that are played from three kinds of folder, and a name for each slip |

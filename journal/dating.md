@@ -34,7 +34,7 @@ These were weighed on paper, and only the rule above was built.
 
 ## What remains
 
-`RemaindersTest` expects the wrong answers among these to fail, and the further bid that no read shows.
+[Sweeps and conditional changes](sweeps.md) have since ended the first two, and the further bid that no read shows.
 
 - **The last 3 s.** No read and second entry fit before the close, and the sender cannot tell an unseen higher price from an unseen withdrawal. A change then takes its
   date at once, because it is the trader's latest word. It can revive a withdrawn bid, with an alert if a read follows. The 3 s is a guess, and not measured.

@@ -25,7 +25,7 @@ finishes a book after an outage. Members' receipts are not kept, since the commi
 - **Committing without a read.** A book that was held up stood in part beside a later one. A brief read now precedes the commit. A commit that is itself held up is safe, since the later book sees its members.
 - **Waiting only for a slow read.** One that failed at once let a running program commit unread, long before the close. That book is now refused. One that does go unread is planned again if the read before its commit shows a bid that it missed.
 
-A book still cannot clear a line that it has never seen. That needs an entry which withdraws all of an account's earlier lines, in the tally too.
+A book could still not clear a line that it had never seen. [Sweeps](sweeps.md) ended that, and with it the last two rules above.
 
 ## Speed
 

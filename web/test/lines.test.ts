@@ -152,6 +152,36 @@ test("a set's members are on their lines only if it is whole, and its commit is 
   assert.deepEqual(await amounts(old, commit, ...members.toReversed()), [70n, 70n]);
 });
 
+test("a book ends every earlier bid, and a lot's withdrawal those on its lot, though neither saw them", async () => {
+  const unseen = [2, 3].map((lot) => sealerAt(NOW_MS - 9).bid({ ...DRAFT, lot, line: 7 }));
+  const sealer = sealerAt(NOW_MS);
+  const states = async (...entries: gavel.Entry[]) =>
+    (await playing(() => ({ timeMs: NOW_MS, entries })).lines(sealer))
+      .filter(({ top }) => !top.withdrawal)
+      .map(({ top, sweptBy }) => `${top.lot}/${top.line} ${sweptBy.length > 0 ? "out" : "in"}`)
+      .sort();
+  assert.deepEqual(await states(...unseen, sealer.lotWithdrawal(2)), ["2/7 out", "3/7 in"]);
+  const { members, commit } = sealer.book([{ lot: 2, amountCents: 5n, depositCents: 9n }]);
+  assert.deepEqual(await states(...unseen, commit), ["2/7 in", "3/7 in"]);
+  const later = sealer.bid({ ...DRAFT, lot: 4, line: 1 });
+  assert.deepEqual(await states(...unseen, ...members, commit, later), ["2/1 in", "2/7 out", "3/7 out", "4/1 in"]);
+});
+
+test("a conditional change overrides a price, and lapses after a withdrawal or under another bid", () => {
+  const word = (revision: number, more = {}): gavel.Word => ({
+    lot: 0,
+    line: 1,
+    revision,
+    withdrawal: false,
+    depositCents: 0n,
+    amountCents: 1n,
+    slot: `${revision}`,
+    ...more,
+  });
+  const top = (between: gavel.Word) => gavel.lineValues([word(1), between, word(3, { seen: 1 })])[0]?.top.revision;
+  assert.deepEqual([word(2), word(2, { withdrawal: true }), word(2, { mark: "01" })].map(top), [3, 2, 2]);
+});
+
 test("what stands, how it ties and what is unfunded are Java's", () => {
   assert.ok(vectors.books.length > 0);
   for (const book of vectors.books) {

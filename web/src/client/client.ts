@@ -3,7 +3,7 @@ import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { type Entry, type Header, headerOf, type Line } from "./entry.ts";
 import { overLimit } from "./limit.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
@@ -33,13 +33,14 @@ export interface OwnLine extends LineValue<OwnEntry> {
 
 type ListedLots = { id: Hex; lots: string[] };
 
-function stateOf({ top, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {
-  if (!top.rank) {
-    return "unconfirmed";
-  }
-  if (top.withdrawal) {
+function stateOf({ top, sweptBy, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {
+  if (sweptBy.some(({ rank }) => rank) || (top.withdrawal && top.rank)) {
     return "withdrawn";
   }
+  if (!top.rank || sweptBy.length > 0) {
+    return "unconfirmed";
+  }
+
   return unfunded ? "unfunded" : "stands";
 }
 
@@ -105,7 +106,7 @@ export class Client {
     );
     const entries = unite(this.cluster, holdings);
     // Also the members of a set that has no commit yet, since that may still come.
-    for (const entry of entries.filter((each) => !commitOf(each))) {
+    for (const entry of entries) {
       sealer.see(entry);
     }
     const placed = onLines(entries);
@@ -126,7 +127,7 @@ export class Client {
     }
     const withdrawnLots = new Set((await this.auction(auction)).withdrawn);
     const values = lineValues(inRankOrder);
-    const topsByTie = new Map(values.map(({ tie, top }) => [tie, top]));
+    const topsByTie = new Map(values.filter(({ sweptBy }) => sweptBy.length === 0).map(({ tie, top }) => [tie, top]));
     const bids = inRankOrder
       .flatMap((entry) => topsByTie.get(entry) ?? [])
       .filter(({ withdrawal, lot }) => !withdrawal && !withdrawnLots.has(lot));

@@ -25,6 +25,9 @@ const VERSION = 3;
 const BID = 1;
 const WITHDRAWAL = 2;
 const COMMIT = 3;
+// Flags that are added to a kind.
+const SWEEP = 16;
+const CONDITIONAL = 32;
 const MAX_LOT = 0xffff;
 const LINE_DIGITS = 32;
 
@@ -54,7 +57,14 @@ export interface Header {
   mark: Hex;
   /** Its set's, or zeros. */
   tag: Hex;
+  /** Whether it is a withdrawal that also ends its lot's earlier bids, or a commit that ends all of the account's. */
+  sweeps?: boolean;
+  /** In a conditional change, the revision of the bid that its sender saw. */
+  seen?: number;
 }
+
+const kindOf = (bytes: Uint8Array) => (bytes[KIND_AT] ?? 0) & ~(SWEEP | CONDITIONAL);
+const has = (bytes: Uint8Array, flag: number) => ((bytes[KIND_AT] ?? 0) & flag) !== 0;
 
 export function lineDigits(line: Line): Hex {
   if (typeof line === "string") {
@@ -89,9 +99,10 @@ export function datedHeader({
   withdrawal,
   depositCents,
   mark,
-}: Omit<Header, "tag">): Uint8Array {
+  sweeps,
+}: Omit<Header, "tag" | "seen">): Uint8Array {
   const header = plainHeader(lot, key, depositCents);
-  header[KIND_AT] = withdrawal ? WITHDRAWAL : BID;
+  header[KIND_AT] = (withdrawal ? WITHDRAWAL : BID) + (sweeps ? SWEEP : 0);
   header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(lineDigits(line)), LINE_AT);
   header.set(hex(8).encode(mark), MARK_AT);
@@ -104,9 +115,16 @@ export function stage(header: Uint8Array, index: number, tag: Hex): void {
   header.set(hexToBytes(tag), TAG_AT);
 }
 
-export function commitHeader(key: Hex, revision: number, tag: Hex, count: number, slots: Hex): Uint8Array {
+export function commitHeader(
+  key: Hex,
+  revision: number,
+  tag: Hex,
+  count: number,
+  slots: Hex,
+  sweeps: boolean,
+): Uint8Array {
   const header = plainHeader(0, key, 0n);
-  header[KIND_AT] = COMMIT;
+  header[KIND_AT] = COMMIT + (sweeps ? SWEEP : 0);
   header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(slots), LINE_AT);
   stage(header, count, tag);
@@ -118,7 +136,7 @@ export const indexOf = ({ bytes }: Entry) => new DataView(bytes.buffer, bytes.by
 
 /** What the entry says of its set, if it is a commit. */
 export function commitOf(entry: Entry): { count: number; slots: Hex } | undefined {
-  return entry.bytes[KIND_AT] === COMMIT
+  return kindOf(entry.bytes) === COMMIT
     ? { count: indexOf(entry), slots: bytesToHex(entry.bytes.subarray(LINE_AT, U_AT)) }
     : undefined;
 }
@@ -132,10 +150,12 @@ export function headerOf({ bytes, slot }: Entry): Header {
     key: bytesToHex(bytes.subarray(KEY_AT, DEPOSIT_AT)),
     line: lineOf(revision === 0 ? slot.slice(0, LINE_DIGITS) : bytesToHex(bytes.subarray(LINE_AT, SALT_AT))),
     revision,
-    withdrawal: bytes[KIND_AT] === WITHDRAWAL,
+    withdrawal: kindOf(bytes) === WITHDRAWAL,
     depositCents: fields.getBigUint64(DEPOSIT_AT),
     mark: bytesToHex(bytes.subarray(MARK_AT, U_AT)),
     tag: bytesToHex(bytes.subarray(TAG_AT, LINE_AT)),
+    ...(has(bytes, SWEEP) && { sweeps: true }),
+    ...(has(bytes, CONDITIONAL) && { tag: NO_TAG, seen: Number(fields.getBigUint64(TAG_AT)) }),
   };
 }
 

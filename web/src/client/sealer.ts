@@ -4,10 +4,11 @@ import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/
 import type { Clock } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
 import { check, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
-import type { Entry, Line } from "./entry.ts";
+import type { Entry, Header, Line } from "./entry.ts";
 import {
   BODY_AT,
   commitHeader,
+  commitOf,
   datedHeader,
   ENTRY_BYTES,
   headerOf,
@@ -68,6 +69,8 @@ export interface Draft extends Omit<Place, "line"> {
   writeOnly?: boolean;
 }
 
+type Member = Place & Pick<Draft, "amountCents" | "megawatts" | "depositCents">;
+
 /** The secret in an account's key file. */
 export function readSeed(json: string): Uint8Array {
   const { format, version, seed } = JSON.parse(json);
@@ -93,7 +96,7 @@ export class Sealer {
   readonly #seed: Uint8Array;
   readonly #links = { readable: new Links(), writeOnly: new Links() };
   private readonly envelopes: Envelopes;
-  /** The highest revision that it has sealed or seen on each line. */
+  /** The highest revision that it has sealed or seen on each line and lot, and of the sweeps of each lot and of all. */
   private readonly revisions = new Map<string, number>();
 
   /** @param clock from `Client.clock`. Without one it seals only plain bids */
@@ -131,12 +134,30 @@ export class Sealer {
     );
   }
 
+  /** Withdraws every bid on the lot, also those that it has not seen. */
+  lotWithdrawal(lot: number, random: Random = randomBytes): Entry {
+    const value = { lot, line: 1, mark: NO_MARK, withdrawal: true, sweeps: true, depositCents: 0n };
+    return this.signEmpty(this.header(value, NO_MESSAGE, random, this.nextRevision(value, `any ${lot}`)));
+  }
+
   /** Bids and withdrawals that count together or not at all. Lines that it does not name keep their values. */
-  set(
-    bids: (Place & Pick<Draft, "amountCents" | "megawatts" | "depositCents">)[],
-    withdrawals: (Place | Entry)[] = [],
-    random: Random = randomBytes,
-  ): SealedSet {
+  set(bids: Member[], withdrawals: (Place | Entry)[] = [], random: Random = randomBytes): SealedSet {
+    return this.sealSet(bids, withdrawals, false, random);
+  }
+
+  /** A set that ends every other bid of the account, seen or not. A lot's bids take lines from 1, unless they name their own. */
+  book(bids: (Omit<Member, "line"> & { line?: Line })[], random: Random = randomBytes): SealedSet {
+    const counts = new Map<number, number>();
+    const members = bids.map((bid) => {
+      const number = 1 + (counts.get(bid.lot) ?? 0);
+      counts.set(bid.lot, number);
+      return { ...bid, line: bid.line ?? number };
+    });
+    // A commit needs a member.
+    return this.sealSet(members, bids.length > 0 ? [] : [{ lot: 0, line: 1 }], true, random);
+  }
+
+  private sealSet(bids: Member[], withdrawals: (Place | Entry)[], sweeps: boolean, random: Random): SealedSet {
     const values = [
       ...bids.map((bid) => ({
         ...this.placeOf(bid),
@@ -154,7 +175,10 @@ export class Sealer {
     check(values.length > 0, "a set needs a member");
     check(new Set(values.map(lineId)).size === values.length, "a set has one value for each line");
     check(!bids.some((bid: Draft) => bid.writeOnly), "a set's bids cannot be write-only");
-    const revision = values.reduce((highest, value) => Math.max(highest, this.nextRevision(value)), 0);
+    const revision = values.reduce(
+      (highest, value) => Math.max(highest, this.nextRevision(value, sweeps ? "any" : undefined)),
+      0,
+    );
     const salted = values.map((value) => ({ ...value, header: this.header(value, value.message, random, revision) }));
     const tag = this.tag(salted.map(({ header }) => header));
     const chain = new Chain();
@@ -162,8 +186,10 @@ export class Sealer {
       stage(header, index, tag);
       return withdrawal ? this.signEmpty(header) : this.seal(header, message, false, random, chain);
     });
-    const header = commitHeader(this.key, revision, tag, members.length, slotsHash(members));
-    return { members, commit: this.seal(header, NO_MESSAGE, false, random, chain) };
+    const header = commitHeader(this.key, revision, tag, members.length, slotsHash(members), sweeps);
+    const commit = this.seal(header, NO_MESSAGE, false, random, chain);
+    this.see(commit);
+    return { members, commit };
   }
 
   /** The cents that validators will open. There are none for a withdrawal, a plain or write-only bid, or another key's. */
@@ -191,7 +217,16 @@ export class Sealer {
   see(entry: Entry): void {
     check(entry.auction === this.auction, "to change a bid, pass an entry of this auction, not its slot");
     const header = headerOf(entry);
-    this.revisions.set(lineId(header), Math.max(header.revision, this.revisions.get(lineId(header)) ?? 0));
+    this.note(header, commitOf(entry) && (header.sweeps ? ["sweep"] : []));
+  }
+
+  private note(
+    { lot, line, revision, sweeps }: Pick<Header, "lot" | "line" | "revision" | "sweeps">,
+    names = [lineId({ lot, line }), "any", `any ${lot}`, ...(sweeps ? [`sweep ${lot}`] : [])],
+  ): void {
+    for (const name of names) {
+      this.revisions.set(name, Math.max(revision, this.revisions.get(name) ?? 0));
+    }
   }
 
   /** What stands for a reference in a header. Only the key can work it out. */
@@ -224,9 +259,10 @@ export class Sealer {
     return headerOf(given);
   }
 
-  private nextRevision(place: Place): number {
+  private nextRevision(place: Place, above = lineId(place)): number {
     check(this.clock?.passedMs !== undefined, "lines are dated by the validators: give the sealer client.clock()");
-    const revision = Math.max(revisionAt(this.clock.passedMs()), 1 + (this.revisions.get(lineId(place)) ?? 0));
+    const seen = [above, "sweep", `sweep ${place.lot}`].map((name) => this.revisions.get(name) ?? 0);
+    const revision = Math.max(revisionAt(this.clock.passedMs()), 1 + Math.max(...seen));
     check(revision <= MOST_REVISION, "this line can no longer be changed");
     return revision;
   }
@@ -250,7 +286,7 @@ export class Sealer {
     const header = datedHeader({ ...value, key: this.key, revision });
     // One r with two amounts would show their difference, so the salt covers the amount in case `random` repeats itself.
     header.set(hexToBytes(this.secret("entry-salt", header, random(32), plaintext).slice(0, 16)), SALT_AT);
-    this.revisions.set(lineId(value), revision);
+    this.note({ ...value, revision });
     return header;
   }
 

@@ -13,7 +13,7 @@ export const slotsHash = (members: Entry[]): Hex => hash("set-slots", members.ma
 
 /**
  * Those of one key's entries that are on a line, each with the entry whose receipt makes it count. For a member that is its
- * commit. A commit is on no line, and neither is a member of a set that is not whole.
+ * commit. A set that is not whole is left out, and so is any commit but a book's.
  */
 export function onLines(entries: Entry[]): Map<Entry, Entry> {
   const placed = new Map<Entry, Entry>();
@@ -38,7 +38,7 @@ export function onLines(entries: Entry[]): Map<Entry, Entry> {
       const commit = commitOf(entry);
       const members = staged.slice(0, commit?.count ?? 0);
       if (commit?.count === members.length && commit.slots === slotsHash(members)) {
-        for (const member of members) {
+        for (const member of headerOf(entry).sweeps ? [...members, entry] : members) {
           placed.set(member, entry);
         }
       }

@@ -1,15 +1,14 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Market.Ran;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Bids;
-import gavel.client.trader.BookNotSet;
 import gavel.client.trader.Consent;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
@@ -160,7 +159,7 @@ class MegawattBidsTest {
     }
 
     @Test
-    void aBookIsNotCommittedOnceALaterOneHasBeenSet() {
+    void aBookThatIsCommittedAfterALaterOneIsToldSoAndNoneOfItStands() {
         list("limit");
         Client client = venue.client();
         Bids bids = new Trader(client, AccountFolder.open(desk))
@@ -169,9 +168,9 @@ class MegawattBidsTest {
         List<Wish> first =
                 List.of(Wish.of("hour", new Money(900), Optional.empty(), "").withQuantity(9));
         Progress meanwhile = (_, _) -> gives(0, "bid set " + venue.file("lot,amount,quantity\nquarter,5,4"));
-        assertThatThrownBy(() -> bids.set(first, Consent.NONE, meanwhile))
-                .isInstanceOf(BookNotSet.class)
-                .hasMessageContaining("a later book");
+        assertThat(bids.set(first, Consent.NONE, meanwhile).rows())
+                .extracting(Outcome.Row::verdict)
+                .containsExactly(Outcome.Verdict.OVERRIDDEN);
         assertThat(winnings()).contains("quarter").doesNotContain("hour");
     }
 

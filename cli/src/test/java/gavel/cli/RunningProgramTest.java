@@ -98,13 +98,12 @@ class RunningProgramTest {
     }
 
     @Test
-    void itsBookIsNotSentIfTheReadFailsLongBeforeTheClose() {
+    void itsBookEndsABidThatNoReadShowed() {
         bids.refresh(Progress.NONE);
         elsewhere("bid place south 190");
         List<Wish> book = List.of(wish("north", 50, 500));
-        assertThatThrownBy(() -> player.during(Set.of(Fault.UNREAD), () -> bids.set(book, Consent.NONE, Progress.NONE)))
-                .hasMessageContaining("nothing was sent");
-        chargedOnly("south 190");
+        var _ = player.during(Set.of(Fault.UNREAD), () -> bids.set(book, Consent.NONE, Progress.NONE));
+        chargedOnly("north 50");
     }
 
     @Test

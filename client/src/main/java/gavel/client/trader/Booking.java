@@ -6,6 +6,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,8 +33,6 @@ final class Booking {
     private final List<Function<Revision, Draft>> members = new ArrayList<>();
 
     private final Origin origin;
-    private Revision revision;
-    private boolean overtaken;
 
     Booking(Planner planner, List<Wish> wishes) {
         this.planner = planner;
@@ -41,36 +40,35 @@ final class Booking {
         this.timing = planner.setting.timing();
         this.wishes = wishes;
         this.origin = new Origin(timing.given(), Optional.empty());
-        this.revision = timing.revision();
     }
 
     void plan() {
         Map<String, List<Integer>> byLot = planner.byLot(wishes);
-        Stream.concat(view.lots(), view.staged().keySet().stream())
-                .filter(lot -> planner.unlisted(lot).isEmpty())
-                .forEach(lot -> byLot.putIfAbsent(lot, List.of()));
+        view.lots().filter(lot -> planner.unlisted(lot).isEmpty()).forEach(lot -> byLot.putIfAbsent(lot, List.of()));
         byLot.forEach(this::plan);
         if (members.isEmpty()) {
-            // Only a commit stops an earlier book that is still on its way, and a commit needs a member.
+            // A commit needs a member.
             planner.setting.terms().listing().lots().stream()
                     .filter(lot -> planner.unlisted(lot.name()).isEmpty())
                     .findFirst()
                     .ifPresent(lot -> withdraw(view.line(new LineId(lot.name(), Line.FIRST))));
         }
-        if (overtaken) {
+        List<Word> latest = Stream.concat(
+                        view.lines().flatMap(line -> line.highest().stream()),
+                        view.staged().values().stream().flatMap(lot -> lot.values().stream()))
+                .toList();
+        if (latest.stream().anyMatch(word -> timing.isBefore(word) || timing.mayHaveSleptThrough(word))) {
             planner.mistake(
                     Optional.empty(),
                     "the account's bids were changed while this book waited: give it again if you still mean it");
         }
-        // Even a book with no row to send rests on the read.
-        planner.setting
-                .unread()
-                .ifPresent(why -> planner.stopUnlessAllowed(Planner.slip(Slip.Kind.UNREAD, "present", why)));
+
         if (!timing.timed()) {
             planner.mistake(Optional.empty(), "a book needs the validators' time, which the folder cannot tell");
         }
         steps.values().forEach(planner::add);
         withdrawals.forEach(planner::add);
+        Revision revision = Planner.above(latest.stream(), timing.revision());
         members.forEach(member -> planner.copy(member.apply(revision)));
     }
 
@@ -79,16 +77,14 @@ final class Booking {
         Map<Line, Integer> taken = chooseLines(lot, rows);
         Set<Line> lines = new LinkedHashSet<>(taken.keySet());
         view.on(lot).forEach(line -> lines.add(line.id().line()));
-        lines.addAll(view.staged().getOrDefault(lot, Map.of()).keySet());
+
         for (Line number : lines) {
             LineView line = view.line(new LineId(lot, number));
-            overtaken |= line.highest()
-                    .filter(word -> timing.isBefore(word) || timing.mayHaveSleptThrough(word))
-                    .isPresent();
+
             Integer row = taken.get(number);
             if (row != null) {
                 set(line, row);
-            } else if (line.isWanted() || !isSettled(line)) {
+            } else if (line.isLive()) {
                 withdraw(line);
             }
         }
@@ -164,11 +160,6 @@ final class Booking {
         }
     }
 
-    /** Whether its last word stands, and nothing is known that could yet take its place.  */
-    private boolean isSettled(LineView line) {
-        return timing.read() && line.highest().equals(line.firm()) && !line.isUntimed();
-    }
-
     private void set(LineView line, int row) {
         Wish wish = wishes.get(row);
         planner.depositFor(wish).ifPresent(deposit -> {
@@ -200,8 +191,8 @@ final class Booking {
     }
 
     private void stage(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {
-        revision = line.highest().map(word -> Planner.above(word, revision)).orElse(revision);
-        members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin));
+
+        members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin, Scope.LINE));
     }
 
     /** A bid that was carried over has an earlier listing's mark. */

@@ -4,6 +4,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -107,14 +108,17 @@ final class Carrying {
             planner.send(word);
             return;
         }
+        // A sweep from elsewhere is copied as a withdrawal of this line's bid.
+        Word named = word.id.equals(line.id()) ? word : line.own().findFirst().orElse(word);
         planner.copy(new Draft(
                 line.id(),
                 Revision.copyOf(word.precedence.revision()),
-                word.mark,
+                named.mark,
                 word.amount,
                 deposit(word),
-                view.reference(word),
-                word.origin()));
+                view.reference(named),
+                word.origin(),
+                word.id.equals(line.id()) ? word.scope() : Scope.LINE));
     }
 
     Money deposit(Word word) {

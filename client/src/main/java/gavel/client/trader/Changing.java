@@ -187,13 +187,18 @@ final class Changing {
     }
 
     private Step withdraw(BidName name, LineView line) {
-        Optional<Word> old = line.top();
+        Optional<Word> old = line.own().filter(word -> word.mark != Word.GUARD).findFirst();
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
         long mark = old.map(word -> word.mark)
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));
         boolean namesBid = !name.reference().isEmpty()
                 || !(name.which().isEmpty() || name.which().equals(line.id().lot()));
-        planner.say(line, Optional.empty(), Money.ZERO, mark, reference, namesBid ? Reach.ITS_BID : Reach.ITS_LINE, 0);
+        // A bid that no read shows yet may be on any line.
+        boolean isUnseen = line.shown().isEmpty()
+                && planner.setting.timing().read()
+                && name.line().isEmpty();
+        Reach reach = namesBid && !isUnseen ? Reach.ITS_BID : name.line().isEmpty() ? Reach.ITS_LOT : Reach.ITS_LINE;
+        planner.say(line, Optional.empty(), Money.ZERO, mark, reference, reach, 0);
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());
     }
 

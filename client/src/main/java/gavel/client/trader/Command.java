@@ -9,7 +9,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -70,9 +69,7 @@ final class Command {
     Outcome send(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, false);
         Survey.Reading reading = read.soFar();
-        if (request instanceof Request.Book) {
-            requireReadInGoodTime(read);
-        }
+
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = Survey.await(read.answer(), LONGER);
@@ -84,9 +81,7 @@ final class Command {
             throw refusal(stored.planned(), reading);
         }
         if (stored.planned().together()) {
-            Optional<Function<Survey.Reading, Stored>> replan =
-                    reading.shortfall().map(_ -> late -> store(read.auction(), request, late));
-            return new Committing(stored, progress, patience).deliver(replan);
+            return new Committing(stored, progress, patience).deliver();
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -145,9 +140,7 @@ final class Command {
                 && auction.look(view -> view.present().lastRead().isPresent());
         boolean mayGoUnread = isChange(request) || auction.survey.wasEverWhole() || waivesRead();
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
-                ? Survey.await(
-                        answer,
-                        preview ? LONGER : request instanceof Request.Book ? untilNearClose(auction) : brief(auction))
+                ? Survey.await(answer, preview ? LONGER : brief(auction))
                 : Survey.await(answer);
         if (!route(auction, request).equals(auction)) {
             return read(auction, request, preview);
@@ -161,25 +154,8 @@ final class Command {
                 || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
     }
 
-    /** An earlier read does not show what a book must withdraw. While there is time to give it again, that is the safer way. */
-    private void requireReadInGoodTime(Read read) {
-        Optional<String> doubt = read.soFar().doubt();
-        if (doubt.isPresent()
-                && read.answer().isDone()
-                && !waivesRead()
-                && left(read.auction()).compareTo(NEAR_CLOSE) > 0) {
-            throw nothingSent(
-                    false, "the account's bids could not be read, so a book might leave some standing: " + doubt.get());
-        }
-    }
-
-    static Duration brief(OwnAuction auction) {
+    private static Duration brief(OwnAuction auction) {
         return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
-    }
-
-    /** Without a read a book may miss a bid that it should withdraw. So it waits as long as it can. */
-    private static Duration untilNearClose(OwnAuction auction) {
-        return Collections.max(List.of(left(auction).minus(NEAR_CLOSE), brief(auction)));
     }
 
     private static Duration left(OwnAuction auction) {

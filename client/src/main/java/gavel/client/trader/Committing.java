@@ -10,28 +10,19 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Sends a book: first its members, and its commit once they all have receipts. The commit is never stored before it is sent. So
  * only the call that sealed a book can make it count, and no restart, backup or other machine commits one that was given up.
  */
 record Committing(Command.Stored stored, Progress progress, Duration patience) {
-    /**
-     * Throws if the book is sure not to count.
-     *
-     * @param replan present if the book was planned without a read. It plans and stores the book anew after one
-     */
-    Outcome deliver(Optional<Function<Survey.Reading, Command.Stored>> replan) {
+    /** Throws if the book is sure not to count. */
+    Outcome deliver() {
         OwnAuction auction = stored.auction();
         Optional<Entries> commit = stored.commit();
         if (commit.isPresent()) {
             sendMembers();
-            Survey.Reading late = Survey.await(auction.survey.start(), Command.brief(auction));
-            requireNoLaterBook(commit.get());
-            if (replan.isPresent() && late.shortfall().isEmpty() && missesBids()) {
-                return deliverInstead(replan.get().apply(late));
-            }
+
             sendCommit(commit.get());
         }
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
@@ -51,21 +42,6 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         });
     }
 
-    private boolean missesBids() {
-        return stored.auction()
-                .look(view -> !new BookVerdicts(stored.planned().steps(), view, Optional.empty())
-                        .others()
-                        .isEmpty());
-    }
-
-    private Outcome deliverInstead(Command.Stored anew) {
-        if (!anew.planned().isClean()) {
-            var _ = stored.auction().trader.stores.flush();
-            throw new BookNotSet(true, "a late read showed bids that it would have left standing");
-        }
-        return new Committing(anew, progress, patience).deliver(Optional.empty());
-    }
-
     private void sendMembers() {
         OwnAuction auction = stored.auction();
         List<Fate> lacking = auction.sender.sendOnce(Word.bytes(stored.sealed()), progress, patience).stream()
@@ -73,14 +49,6 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                 .toList();
         if (!lacking.isEmpty()) {
             throw notSet(lacking);
-        }
-    }
-
-    /** A later book that did not see these members overrides only some of them. */
-    private void requireNoLaterBook(Entries commit) {
-        OwnAuction auction = stored.auction();
-        if (auction.look(view -> view.hasBookAfter(commit.revision(0)))) {
-            throw new BookNotSet(true, "a later book was set while this one was on its way");
         }
     }
 

@@ -5,6 +5,7 @@ import gavel.client.trader.Origin.Unread;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,9 +56,9 @@ final class Dating {
 
     private static boolean reaches(LineView line, Word word, Word unseen) {
         return switch (word.origin().unread().orElseThrow().reach()) {
-            case NOTHING -> false;
+            case NOTHING -> unseen.sweeps() || unseen.mark == Word.GUARD;
             case ITS_BID -> !unseen.isWithdrawal() && line.continues(word, unseen);
-            case ITS_LINE -> true;
+            case ITS_LINE, ITS_LOT -> true;
         };
     }
 
@@ -80,13 +81,16 @@ final class Dating {
         Origin origin = word.origin();
         Unread unread = origin.unread().orElseThrow();
         Revision next = Planner.above(word, new Revision(Revision.LEAST));
-        boolean leftOutOfABook = !word.isWithdrawal()
-                && unread.dateNs() != 0
-                && view.line(word.id).above(word).findAny().isEmpty()
-                && view.hasBookAfter(Revision.at(unread.dateNs()).value());
-        if (leftOutOfABook || (unread.twins() > 0 && doubles(word, unread.twins()))) {
-            return Optional.of(
-                    new Draft(word.id, next, word.mark, Optional.empty(), Money.ZERO, word.reference, origin.dated()));
+        if (unread.twins() > 0 && doubles(word, unread.twins())) {
+            return Optional.of(new Draft(
+                    word.id,
+                    next,
+                    word.mark,
+                    Optional.empty(),
+                    Money.ZERO,
+                    word.reference,
+                    origin.dated(),
+                    Scope.LINE));
         }
         // The request itself counts back from its read, and so needs no earlier one.
         long dateNs = timing.timed() && !timing.mayHaveSlept() && timing.given().equals(origin.given())
@@ -94,16 +98,22 @@ final class Dating {
                 : unread.dateNs();
         if (dateNs == 0) {
             Origin released = new Origin(origin.given(), Optional.of(new Unread(0, unread.reach(), 0)));
-            return Optional.of(again(word, next, released)).filter(_ -> word.isHeldBack());
+            return Optional.of(again(word, next, released, word.scope())).filter(_ -> word.isHeldBack());
         }
         Revision date = Revision.at(dateNs);
-        return Optional.of(again(word, Planner.above(word, date), origin.dated()))
+        Revision dated = Planner.above(word, date);
+        boolean isSure = timing.read() || unread.reach() != Reach.ITS_BID;
+        return Optional.of(
+                        isSure
+                                ? again(word, dated, origin.dated(), word.sweeps() ? Scope.SWEEP : Scope.LINE)
+                                : again(word, dated, origin, new Scope.Conditional(next.value() - 1)))
                 .filter(_ -> isLatest(view, word, date));
     }
 
     /** A price that validators have not taken gains nothing by a date, and a postponement would carry that over. */
     private boolean cannotWait(Word word) {
         return timing.isLastCall(view.auction().closeNs())
+                && !(word.scope() instanceof Scope.Conditional)
                 && word.origin().unread().orElseThrow().reach() != Reach.NOTHING
                 && (word.isWithdrawal() || word.isProven());
     }
@@ -116,7 +126,7 @@ final class Dating {
     private boolean doubles(Word word, int twins) {
         Census census = lots.computeIfAbsent(word.id.lot(), this::census);
         LineView line = view.line(word.id);
-        Word placed = line.ofPresentBid().getLast();
+        Word placed = line.ofBidUpTo(word).getLast();
         Set<Long> marks = view.marks(word.id.lot(), word.reference);
         boolean sharesReference = word.mark != Entries.NO_MARK
                 && marks.stream()
@@ -125,7 +135,7 @@ final class Dating {
         long lines = marks.stream()
                 .mapToLong(mark -> census.ever().getOrDefault(new Said(placed.amount, mark), 0L))
                 .sum();
-        return line.ofPresentBid().stream().allMatch(Word::isOwn) && (sharesReference || lines > twins);
+        return line.ofBidUpTo(word).stream().allMatch(Word::isOwn) && (sharesReference || lines > twins);
     }
 
     private Census census(String lot) {
@@ -139,8 +149,8 @@ final class Dating {
                         .collect(Collectors.groupingBy(Said::mark)));
     }
 
-    private Draft again(Word word, Revision revision, Origin origin) {
-        return new Draft(word.id, revision, word.mark, word.amount, deposit(word), word.reference, origin);
+    private Draft again(Word word, Revision revision, Origin origin, Scope scope) {
+        return new Draft(word.id, revision, word.mark, word.amount, deposit(word), word.reference, origin, scope);
     }
 
     /** A change that kept its bid's deposit follows an unseen lowering of that, since what this freed may be spent. */

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.protocol.Money;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import java.util.Optional;
 
 /**
@@ -11,7 +12,14 @@ import java.util.Optional;
  * @param reference the text behind the mark, if the folder has it
  */
 record Draft(
-        LineId id, Revision revision, long mark, Optional<Ask> amount, Money deposit, String reference, Origin origin) {
+        LineId id,
+        Revision revision,
+        long mark,
+        Optional<Ask> amount,
+        Money deposit,
+        String reference,
+        Origin origin,
+        Scope scope) {
     @Override
     public String toString() {
         return "a value of " + id;

@@ -94,7 +94,7 @@ final class Finder {
             view.listings().stream()
                     .flatMap(listing -> lot.isEmpty()
                             ? listing.all().stream()
-                            : listing.on(lot).values().stream().flatMap(List::stream))
+                            : listing.lines().words(lot))
                     .forEach(word -> all.put(word.slot.toString(), word));
             return all;
         });
@@ -145,6 +145,6 @@ final class Finder {
     }
 
     private Stream<Word> on(String lot) {
-        return Stream.concat(view.on(lot).stream(), view.voidOn(lot).stream()).flatMap(line -> line.all().stream());
+        return Stream.concat(view.on(lot).stream(), view.voidOn(lot).stream()).flatMap(LineView::own);
     }
 }

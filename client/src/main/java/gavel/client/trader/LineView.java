@@ -9,7 +9,6 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -31,7 +30,7 @@ final class LineView {
     LineView(View view, LineId id, List<Word> highestFirst) {
         this.view = view;
         this.id = id;
-        this.words = highestFirst;
+        this.words = withoutIdleSweeps(highestFirst);
         this.firm = words.stream()
                 .filter(word -> view.counts(word) && word.isProven())
                 .findFirst();
@@ -46,18 +45,19 @@ final class LineView {
         return words;
     }
 
+    /** The same without the sweeps that are on other lines, or on none. */
+    Stream<Word> own() {
+        return words.stream().filter(word -> word.id.equals(id));
+    }
+
     /** The last word, whether or not it counts. */
     Optional<Word> top() {
         return words.stream().findFirst();
     }
 
-    /** What a new word must be above: the last one, or a staged member that would override it. */
+    /** What a new word must be above. */
     Optional<Word> highest() {
-        return Optional.ofNullable(
-                        view.staged().getOrDefault(id.lot(), Map.of()).get(id.line()))
-                .filter(member -> top().filter(top -> view.order().compare(top, member) > 0)
-                        .isEmpty())
-                .or(this::top);
+        return Stream.concat(top().stream(), view.floor(id.lot()).stream()).max(view.order());
     }
 
     /** The highest word that is known to count. */
@@ -127,11 +127,17 @@ final class LineView {
 
     /** The words about the line's present bid. A withdrawn line may have been taken by a new one. */
     List<Word> ofPresentBid() {
-        int end = 1;
+        return top().map(this::ofBidUpTo).orElse(List.of());
+    }
+
+    /** The word and the earlier ones about its bid, highest first. */
+    List<Word> ofBidUpTo(Word word) {
+        int start = words.indexOf(word);
+        int end = start + 1;
         while (end < words.size() && continues(words.get(end - 1), words.get(end))) {
             end++;
         }
-        return words.subList(0, Math.min(end, words.size()));
+        return words.subList(start, end);
     }
 
     /** The entry that shows the line in a list. It is empty if the line has had only withdrawals. */
@@ -202,6 +208,20 @@ final class LineView {
                 remark(word, state));
     }
 
+    /** A sweep is no news on a line that was firmly withdrawn before it. */
+    private List<Word> withoutIdleSweeps(List<Word> all) {
+        int own = 0;
+        while (own < all.size() - 1 && !all.get(own).id.equals(id)) {
+            own++;
+        }
+        if (own == 0) {
+            return all;
+        }
+        Word last = all.get(own);
+        boolean ended = last.isWithdrawal() && last.isProven() && !last.isUntimed() && view.counts(last);
+        return ended ? all.subList(own, all.size()) : all;
+    }
+
     private State state(Word word) {
         boolean putOut = word.status().filter(LineView::meansPutOut).isPresent();
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
@@ -270,7 +290,8 @@ final class LineView {
 
     /** Whether the two words are about one bid, if nothing lies between them. */
     boolean continues(Word later, Word earlier) {
-        boolean sameReference = later.mark == earlier.mark
+        boolean sameReference = !later.id.equals(id)
+                || later.mark == earlier.mark
                 || (!later.reference.isEmpty() && later.reference.equals(view.reference(earlier)));
         return later.isWithdrawal() ? sameReference : sameReference && !earlier.isWithdrawal();
     }

@@ -15,12 +15,14 @@ public record Origin(Moment given, Optional<Unread> unread) {
 
     /** What an instruction is meant to override, of the earlier words on its line that its sender has not seen. */
     public enum Reach {
-        /** A new bid overrides none. */
+        /** A new bid overrides only sweeps and guards. */
         NOTHING,
         /** A change overrides its own bid's amounts, but neither a withdrawal nor a new bid. */
         ITS_BID,
-        /** A withdrawal that names only a lot or a line overrides all. */
-        ITS_LINE
+        /** A withdrawal that names a line overrides all. */
+        ITS_LINE,
+        /** One that names only a lot also sweeps its other lines. */
+        ITS_LOT
     }
 
     /**

@@ -94,8 +94,12 @@ final class Placing {
          * since. Only a bar does, since a thief may have been the one to take the bid back.
          */
         private void noteTakenBack() {
-            boolean left =
-                    view.on(lot).stream().anyMatch(line -> line.all().getLast().isWithdrawal());
+            boolean left = view.on(lot).stream()
+                    .anyMatch(line -> line.own()
+                            .filter(word -> word.mark != Word.GUARD)
+                            .reduce((_, lower) -> lower)
+                            .filter(Word::isWithdrawal)
+                            .isPresent());
             for (LineView line : view.voidOn(lot)) {
                 List<Word> words = line.all().stream()
                         .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())

@@ -8,8 +8,10 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -146,27 +148,74 @@ final class Planner {
      */
     void say(LineView line, Optional<Ask> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
         Timing timing = setting.timing();
-        if (line.top().filter(timing::isBefore).isPresent()) {
+        if (line.highest().filter(timing::isBefore).isPresent()) {
             return;
         }
-        if (line.top().filter(timing::mayHaveSleptThrough).isPresent()) {
+        if (line.highest().filter(timing::mayHaveSleptThrough).isPresent()) {
             mistake(
                     Optional.empty(),
                     "the machine slept or its clock was set while this waited, and the bid on %s may have changed since: give it again if you still mean it"
                             .formatted(line.id().lot()));
         }
-        boolean takesDate = timing.read()
-                || reach == Reach.ITS_LINE
-                || (reach == Reach.ITS_BID && timing.isLastCall(view.auction().closeNs()));
+        Scope scope = scope(line, reach);
+        boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
         Optional<Unread> unread = Optional.of(
-                        new Unread(timing.timed() ? timing.dateNs() : 0, reach, takesDate ? 0 : twins))
-                .filter(_ -> !takesDate || !timing.timed());
-        Revision least = takesDate ? timing.revision() : new Revision(Revision.LEAST);
-        Revision revision = line.top().map(top -> above(top, least)).orElse(least);
+                        new Unread(timing.timed() ? timing.dateNs() : 0, reach, isSure ? 0 : twins))
+                .filter(_ -> !isSure || !timing.timed());
+        Revision least =
+                isSure || scope instanceof Scope.Conditional ? timing.revision() : new Revision(Revision.LEAST);
+        Stream<Word> swept = reach == Reach.ITS_LOT
+                ? view.on(line.id().lot()).stream()
+                        .flatMap(other -> other.top().stream())
+                        .filter(top -> !timing.isBefore(top))
+                : Stream.empty();
+        Revision revision = above(Stream.concat(line.highest().stream(), swept), least);
         said.add(line.id());
+        if (reach != Reach.ITS_LOT
+                && line.id().line().number().isEmpty()
+                && line.isWanted()
+                && !line.top().orElseThrow().amount.equals(amount)
+                && line.ofPresentBid().stream().allMatch(line.top().orElseThrow()::saysTheSame)) {
+            guard(line.id().lot());
+        }
         drafts.put(
                 line.id(),
-                new Draft(line.id(), revision, mark, amount, deposit, reference, new Origin(timing.given(), unread)));
+                new Draft(
+                        line.id(),
+                        revision,
+                        mark,
+                        amount,
+                        deposit,
+                        reference,
+                        new Origin(timing.given(), unread),
+                        scope));
+    }
+
+    /** In the last call, no read can come in time to date a change. It takes its date, and leaves the check to the tally. */
+    private Scope scope(LineView line, Reach reach) {
+        Timing timing = setting.timing();
+        if (reach != Reach.ITS_BID || timing.read()) {
+            return reach == Reach.ITS_LOT ? Scope.SWEEP : Scope.LINE;
+        } else if (line.top().map(Word::scope).orElse(Scope.LINE) instanceof Scope.Conditional unchecked) {
+            return unchecked;
+        }
+        long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
+        return timing.isLastCall(view.auction().closeNs()) && seen < Revision.MOST
+                ? new Scope.Conditional(seen)
+                : Scope.LINE;
+    }
+
+    /**
+     * Goes with the first change of a further bid. A machine that has missed that bid may send the same words as a sole one,
+     * with no read. This withdrawal of line 1 overrides that, and is too low to override any bid that has its date.
+     */
+    void guard(String lot) {
+        LineView first = view.line(new LineId(lot, Line.FIRST));
+        if (!first.isLive()) {
+            Revision revision = above(first.highest().stream(), new Revision(Revision.LEAST));
+            copy(new Draft(
+                    first.id(), revision, Word.GUARD, Optional.empty(), Money.ZERO, "", Origin.ELSEWHERE, Scope.LINE));
+        }
     }
 
     boolean hasSaid(LineView line) {
@@ -176,6 +225,12 @@ final class Planner {
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */
     static Revision above(Word word, Revision revision) {
         return revision.above(Math.min(Revision.MOST - 1, word.precedence.revision()));
+    }
+
+    static Revision above(Stream<Word> words, Revision least) {
+        return words.max(Comparator.comparingLong(word -> word.precedence.revision()))
+                .map(word -> above(word, least))
+                .orElse(least);
     }
 
     long mark(String lot, String reference) {
@@ -250,7 +305,7 @@ final class Planner {
                 .ifPresent(slips::add);
         telling(wish.lot(), wish.ask(), deposit, problem -> wish.mistake("deposit", problem))
                 .ifPresent(slips::add);
-        setting.unread().ifPresent(why -> slips.add(slip(Slip.Kind.UNREAD, "present", why)));
+        setting.unread().filter(_ -> !together).ifPresent(why -> slips.add(slip(Slip.Kind.UNREAD, "present", why)));
         return slips;
     }
 

@@ -46,7 +46,7 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     }
 
     Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        Sealer.SealedSet set = new Sealer(cluster, auction).sealSet(values(drafts, key, terms), writeOnly, RANDOM);
+        Sealer.SealedSet set = new Sealer(cluster, auction).sealBook(values(drafts, key, terms), writeOnly, RANDOM);
         return new Book(facts(drafts, set.members()).toList(), set.commit());
     }
 
@@ -61,7 +61,8 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
                         draft.mark(),
                         draft.amount().map(Ask::price),
                         draft.deposit(),
-                        draft.amount().map(Ask::mw).orElse(0)))
+                        draft.amount().map(Ask::mw).orElse(0),
+                        draft.scope()))
                 .toList();
     }
 

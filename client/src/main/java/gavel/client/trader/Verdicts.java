@@ -5,6 +5,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Scope;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -135,7 +136,7 @@ final class Verdicts {
         List<Word> unseen = view.line(word.id)
                 .below(word)
                 .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
-                .filter(old -> old.isProven() && !old.hasOriginOf(word))
+                .filter(old -> old.isProven() && !old.hasOriginOf(word) && old.mark != Word.GUARD)
                 .toList();
         LineView line = view.line(word.id);
         boolean wereWithdrawn = line.below(word)
@@ -168,7 +169,9 @@ final class Verdicts {
             return new Outcome.Row(
                     step, Verdict.LEFT_OUT, isVoid ? step.from() : line.bid().or(step::from), step.whyLeftOut());
         }
-        Optional<Word> word = Optional.ofNullable(words.get(line.id())).map(it -> orFirstTry(line, it));
+        Optional<Word> word = Optional.ofNullable(words.get(line.id()))
+                .or(() -> line.top().filter(sweep -> sweep.equals(words.get(sweep.id))))
+                .map(it -> orFirstTry(line, it));
         Judged judged = word.map(it -> judge(line, it))
                 .orElseGet(() -> step.action() == Action.PASS_OVER
                         ? new Judged(Verdict.DONE, Optional.empty())
@@ -202,7 +205,8 @@ final class Verdicts {
     /** The retry of a change is judged by its first try, if that counts and the retry was refused, as at the close. */
     private static Word orFirstTry(LineView line, Word word) {
         return line.firm()
-                .filter(firm -> word.hasFailed() && firm.saysTheSame(word))
+                .filter(firm -> (word.hasFailed() || (word.isWithdrawal() && word.scope() instanceof Scope.Conditional))
+                        && firm.saysTheSame(word))
                 .filter(firm ->
                         firm.hasOriginOf(word) || line.below(firm).findAny().isPresent())
                 .orElse(word);

@@ -52,6 +52,7 @@ final class View {
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
     private final Map<String, Names> names = new HashMap<>();
+    private final Map<String, Optional<Word>> floors = new HashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
     /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */
@@ -125,6 +126,7 @@ final class View {
             return Optional.of("its key has been replaced");
         }
         boolean dropped = age(word) > 0
+                && !word.isCommit()
                 && listings.reversed().subList(0, age(word)).stream()
                         .flatMap(later -> later.terms().stream())
                         .anyMatch(terms -> terms.lot(word.id.lot()).isEmpty());
@@ -158,14 +160,16 @@ final class View {
     /** Lowest first. Words that count are in the tally's order, and a copy is above the word that it carries over. */
     Comparator<Word> order() {
         return Comparator.<Word, Precedence>comparing(word -> new Precedence(
-                        word.precedence.revision(), word.precedence.tag(), word.isWithdrawal(), Digest.ZERO))
+                        word.precedence.revision(), word.precedence.tag(), word.precedence.withdrawal(), Digest.ZERO))
                 .thenComparingInt(word -> listings.indexOf(word.listing))
                 .thenComparing(this::counts)
                 .thenComparing(word -> word.precedence);
     }
 
     Stream<String> lots() {
-        return listings.stream().flatMap(listing -> listing.lots().stream()).distinct();
+        return listings.stream()
+                .flatMap(listing -> listing.lines().lots().stream())
+                .distinct();
     }
 
     Stream<LineView> lines() {
@@ -178,10 +182,13 @@ final class View {
             staged = present().sets().staged().stream()
                     .filter(word -> isOpen()
                             && !isVoid(word)
-                            && line(word.id)
-                                    .firm()
-                                    .filter(firm -> firm.precedence.overrides(word.precedence))
-                                    .isEmpty())
+                            && Stream.concat(
+                                            line(word.id).firm().stream(),
+                                            present()
+                                                    .lines()
+                                                    .sweeps(word.id.lot())
+                                                    .filter(Word::isProven))
+                                    .noneMatch(firm -> !isVoid(firm) && firm.precedence.overrides(word.precedence)))
                     .collect(Collectors.groupingBy(
                             word -> word.id.lot(),
                             TreeMap::new,
@@ -200,20 +207,15 @@ final class View {
                                 + " was sent, and is not known to be committed. It does not stand, but may yet if its sender was left unconfirmed: set a book to settle that");
     }
 
-    /** Whether any listing has a book with a higher revision that counts or waits. It names only the lines that it knew, and was meant to clear all. */
-    boolean hasBookAfter(long revision) {
-        return listings.stream()
-                .flatMap(listing -> listing.sets().commits().stream())
-                .filter(commit -> !isBarred(commit) && key.equals(Optional.of(commit.entry.key(0))))
-                .filter(commit -> commit.isProven() || waits(commit))
-                .anyMatch(commit -> commit.precedence.revision() > revision);
-    }
-
-    /** A cancelled listing gives no more receipts, and its book is placed again without one. */
-    private boolean waits(Word commit) {
-        return !counts(commit)
-                && !commit.wasRefusedForItself()
-                && !commit.listing.sets().membersOf(commit.slot).isEmpty();
+    /** The latest sweep over the lot, which a new word must be above even on a line of its own. */
+    Optional<Word> floor(String lot) {
+        return floors.computeIfAbsent(
+                lot,
+                _ -> listings.stream()
+                        .flatMap(listing -> listing.lines().sweeps(lot))
+                        .sorted(order().reversed())
+                        .filter(sweep -> !isVoid(sweep))
+                        .findFirst());
     }
 
     /** The lines that have only void words. */
@@ -260,7 +262,7 @@ final class View {
         return Stream.concat(
                         Stream.of(line(id)),
                         Stream.ofNullable(lot(id.lot()).voided().get(id.line())))
-                .flatMap(line -> line.all().stream())
+                .flatMap(LineView::own)
                 .toList();
     }
 
@@ -318,20 +320,16 @@ final class View {
         return lots.computeIfAbsent(name, _ -> {
             if (listings.size() == 1 && present().isAllUnder(key) && !present().isWithdrawn(name)) {
                 // Nothing is void and the words are in order, so a line's past costs nothing until it is looked at.
-                Map<Line, LineView> lines = new LinkedHashMap<>();
-                present()
-                        .on(name)
-                        .forEach((line, words) -> lines.put(line, new LineView(this, words.getFirst().id, words)));
-                return new Lot(lines, Map.of());
+                return new Lot(lines(name, present().lines()), Map.of());
             }
+            LineIndex live = new LineIndex(order(), this::binds);
+            LineIndex voided = new LineIndex(order(), this::binds);
             // The trader was told that a refused word never counts, so a postponement does not bring it back.
-            List<Word> words = listings.stream()
-                    .flatMap(listing -> listing.on(name).values().stream().flatMap(List::stream))
+            listings.stream()
+                    .flatMap(listing -> Stream.concat(listing.lines().words(name), listing.lines().books().stream()))
                     .filter(word -> age(word) == 0 || isVoid(word) || !word.wasRefusedForItself())
-                    .toList();
-            return new Lot(
-                    lines(words.stream().filter(word -> !isVoid(word))),
-                    lines(words.stream().filter(this::isVoid)));
+                    .forEach(word -> (isVoid(word) ? voided : live).add(word));
+            return new Lot(lines(name, live), lines(name, voided));
         });
     }
 
@@ -352,15 +350,14 @@ final class View {
         });
     }
 
-    private Map<Line, LineView> lines(Stream<Word> words) {
+    /** A conditional change that counts goes by the cut alone. One that waits goes by all that waits with it. */
+    private boolean binds(Word change, Word other) {
+        return !counts(change) || (counts(other) && other.isProven());
+    }
+
+    private Map<Line, LineView> lines(String lot, LineIndex index) {
         Map<Line, LineView> lines = new LinkedHashMap<>();
-        words.collect(Collectors.groupingBy(word -> word.id, LinkedHashMap::new, Collectors.toList()))
-                .forEach((id, some) -> lines.put(
-                        id.line(),
-                        new LineView(
-                                this,
-                                id,
-                                some.stream().sorted(order().reversed()).toList())));
+        index.on(lot).forEach((line, words) -> lines.put(line, new LineView(this, new LineId(lot, line), words)));
         return lines;
     }
 }

@@ -5,6 +5,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.file.RowProofFile;
@@ -17,6 +18,9 @@ import java.util.Optional;
 
 /** One entry of the account, and what is known of it. What is known only grows. It is guarded as its {@link Words} are. */
 final class Word {
+    /** The mark of a {@link Planner#guard guard}. */
+    static final long GUARD = -1;
+
     final Words listing;
     final Digest slot;
     final Entries entry;
@@ -56,8 +60,25 @@ final class Word {
         return Entries.concat(words.stream().map(word -> word.entry).toList());
     }
 
+    /** A book's commit is one, on the lines that it sweeps. */
     boolean isWithdrawal() {
-        return precedence.withdrawal();
+        return precedence.withdrawal() || isCommit();
+    }
+
+    boolean isCommit() {
+        return entry.isCommit(0);
+    }
+
+    Scope scope() {
+        return entry.scope(0);
+    }
+
+    boolean sweeps() {
+        return scope().equals(Scope.SWEEP);
+    }
+
+    boolean isInSetOf(Word other) {
+        return isInSet() && precedence.tag() == other.precedence.tag();
     }
 
     boolean isInSet() {

@@ -9,6 +9,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.tally.Status;
@@ -17,6 +18,7 @@ import gavel.wire.Domain;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,7 +40,8 @@ final class Words {
     private final Digest auction;
     private final int shard;
     private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
-    private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
+    private final LineIndex lines =
+            new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
@@ -164,8 +167,8 @@ final class Words {
         return Optional.ofNullable(bySlot.get(slot));
     }
 
-    Set<String> lots() {
-        return byLot.keySet();
+    LineIndex lines() {
+        return lines;
     }
 
     /** A mark differs from lot to lot, so these include every lot with a reference whose text is in another folder. */
@@ -175,7 +178,7 @@ final class Words {
 
     /** Each line's words, highest first. */
     Map<Line, List<Word>> on(String lot) {
-        return byLot.getOrDefault(lot, Map.of());
+        return lines.on(lot);
     }
 
     /** The most that the line can hold, whichever of its entries in doubt arrive. */
@@ -195,7 +198,7 @@ final class Words {
         for (Word word : on(id.lot()).getOrDefault(id.line(), List.of())) {
             if (!word.isVoided() && !word.hasFailed()) {
                 tops.add(word);
-                if (word.isProven()) {
+                if (word.isProven() && !(word.scope() instanceof Scope.Conditional)) {
                     break;
                 }
             }
@@ -320,11 +323,8 @@ final class Words {
         bySlot.remove(word.slot);
         untimed.remove(word);
         unproven.remove(word);
-        on(word.id.lot()).computeIfPresent(word.id.line(), (_, words) -> {
-            words.remove(word);
-            return words.isEmpty() ? null : words;
-        });
-        changed.add(word.id);
+        lines.remove(word);
+        touch(word);
     }
 
     private Word add(Entries entry, String lot, Optional<Ask> amount) {
@@ -333,14 +333,19 @@ final class Words {
             Word fresh = new Word(
                     this,
                     entry,
-                    new LineId(lot, entry.line(0, slot)),
+                    new LineId(entry.isCommit(0) ? "" : lot, entry.line(0, slot)),
                     entry.precedence(0, slot),
                     entry.isCommit(0) ? Entries.NO_MARK : entry.mark(0));
             newSlots.add(slot);
-            (fresh.isInSet() ? sets.add(fresh) : List.of(fresh)).forEach(this::index);
+            List<Word> due = fresh.isInSet() ? sets.add(fresh) : List.of(fresh);
+            due.forEach(this::index);
+            if (fresh.isInSet() && !due.isEmpty() && due.getFirst().witness().sweeps()) {
+                lines.add(due.getFirst().witness());
+                touch(due.getFirst().witness());
+            }
             return fresh;
         });
-        if (word.amount.isEmpty() && amount.isPresent()) {
+        if (word.amount.isEmpty() && amount.isPresent() && !word.isCommit()) {
             word.amount = amount;
             changed.add(word.id);
         }
@@ -359,25 +364,31 @@ final class Words {
     private void index(Word word) {
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
-        List<Word> line = byLot.computeIfAbsent(word.id.lot(), _ -> new LinkedHashMap<>(2))
-                .computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
-        int position = 0;
-        while (position < line.size() && line.get(position).precedence.overrides(word.precedence)) {
-            position++;
-        }
-        line.add(position, word);
-        changed.add(word.id);
+        lines.add(word);
+        touch(word);
         if (!word.isProven()) {
             unproven.add(word);
         }
     }
 
+    /** Notes the lines whose deposits may change with the word. */
+    private void touch(Word word) {
+        if (word.isCommit()) {
+            changed.addAll(heldCents.keySet());
+            return;
+        }
+        changed.add(word.id);
+        if (word.sweeps()) {
+            on(word.id.lot()).keySet().forEach(line -> changed.add(new LineId(word.id.lot(), line)));
+        }
+    }
+
     /** What is learnt of a commit holds for its members. */
     private void learn(Digest slot, Consumer<Word> news) {
-        sets.in(slot).ifPresent(news);
+        sets.in(slot).ifPresent(news.andThen(this::touch));
         in(slot).map(List::of).orElseGet(() -> sets.membersOf(slot)).forEach(word -> {
             news.accept(word);
-            changed.add(word.id);
+            touch(word);
             if (word.isProven()) {
                 unproven.remove(word);
             }

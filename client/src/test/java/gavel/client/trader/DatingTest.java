@@ -163,21 +163,20 @@ class DatingTest {
     }
 
     @Test
-    void inTheLastCallAChangeTakesItsDateAtOnceAndSaysWhatItHasUndone() {
+    void inTheLastCallAChangeOfAWithdrawnBidIsToldThatItLapsed() {
         other.send(withdraw("a"));
         auction.lastCall();
-        main.send(Way.UNREAD, replace("a", 50));
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(main.alerts).singleElement().asString().contains("overrides another machine's withdrawal");
+        assertThat(verdicts(main.send(Way.UNREAD, replace("a", 50)))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(auction.standing()).isEmpty();
     }
 
     @Test
-    void soDoesAWithdrawal() {
+    void andAWithdrawalLeavesTheNewBidOnItsLine() {
         other.send(withdraw("a"));
         other.send(place(wish("north", 50, "b")));
         auction.lastCall();
         main.send(Way.UNREAD, withdraw("a"));
-        assertThat(main.alerts).singleElement().asString().contains("new bid of 50.00");
+        assertThat(auction.standing()).containsExactly("north 50");
     }
 
     @Test

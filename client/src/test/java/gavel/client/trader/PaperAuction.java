@@ -13,6 +13,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Prepared;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
@@ -27,7 +28,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -123,13 +123,34 @@ final class PaperAuction {
                         sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
                 .map(Sent::entry)
                 .toList();
-        Function<Entries, Digest> slot = entry -> entry.slot(id(), 0, 0);
-        Set<List<Object>> lines = new HashSet<>();
-        return entries.stream()
-                .sorted(Comparator.comparing((Entries entry) -> entry.precedence(0, slot.apply(entry)))
-                        .reversed())
-                .filter(entry -> lines.add(List.of(entry.lot(0), entry.line(0, slot.apply(entry)))))
-                .filter(top -> !top.precedence(0, slot.apply(top)).withdrawal())
+        List<Entries> standing = new ArrayList<>();
+        Map<List<Object>, Long> endedAt = new HashMap<>();
+        Function<Entries, List<Object>> line = entry -> List.of(entry.lot(0), entry.line(0, Digest.ZERO));
+        entries.stream()
+                .filter(entry -> !entry.isMember(0)
+                        || entries.stream().anyMatch(it -> it.isCommit(0) && it.tag(0) == entry.tag(0)))
+                .sorted(Comparator.comparing(
+                        entry -> entry.precedence(0, entry.isCommit(0) ? Digest.ZERO : entry.slot(id(), 0, 0))))
+                .forEachOrdered(entry -> {
+                    boolean sweeps = entry.scope(0).equals(Scope.SWEEP);
+                    List<Entries> hit = standing.stream()
+                            .filter(bid -> sweeps
+                                    ? (entry.isCommit(0) ? bid.tag(0) != entry.tag(0) : bid.lot(0) == entry.lot(0))
+                                    : line.apply(bid).equals(line.apply(entry)))
+                            .toList();
+                    if (entry.scope(0) instanceof Scope.Conditional(long seen)
+                            && (endedAt.getOrDefault(line.apply(entry), 0L) > seen
+                                    || hit.stream().anyMatch(bid -> bid.mark(0) != entry.mark(0)))) {
+                        return;
+                    }
+                    standing.removeAll(hit);
+                    if (entry.isCommit(0) || entry.isWithdrawal(0)) {
+                        hit.forEach(bid -> endedAt.put(line.apply(bid), entry.revision(0)));
+                    } else {
+                        standing.add(entry);
+                    }
+                });
+        return standing.stream()
                 .map(bid -> listings.getLast().lots().get(bid.lot(0)).name() + " "
                         + new Sealer(CLUSTER, id()).readBack(key, bid)[0] / 100)
                 .sorted()
@@ -271,6 +292,9 @@ final class PaperAuction {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
             Words present = setting.view().present();
+            if (planned.together()) {
+                return setBook(way, setting, planned);
+            }
             List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0, Prepared::signed)
                     .seal(planned.drafts(), key, setting.terms(), writeOnly);
             facts(present.auction()).addAll(sealed);
@@ -296,6 +320,16 @@ final class PaperAuction {
             Verdicts verdicts = new Verdicts(planned, words, after, doubt, Optional.empty());
             alerts = verdicts.alerts();
             return verdicts.rows();
+        }
+
+        private List<Outcome.Row> setBook(Way way, Setting setting, Planner.Planned planned) {
+            Sealing.Book book = new Sealing(CLUSTER, id(), 0, Prepared::signed)
+                    .sealBook(planned.drafts(), key, setting.terms(), writeOnly);
+            facts(id()).addAll(book.members());
+            Stream.concat(book.members().stream().map(Fact.Sealed::entry), Stream.of(book.commit()))
+                    .map(entry -> new Sent(id(), entry))
+                    .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
+            return List.of();
         }
 
         private void read() {

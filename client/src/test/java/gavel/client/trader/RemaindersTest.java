@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,18 +10,14 @@ import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The cases in which something other than what the trader meant can still stand. */
+/** What the trader meant stands, though its machine could not read what came before. */
 class RemaindersTest {
     private final PaperAuction auction = new PaperAuction();
     private final Machine main = auction.machine();
     private final Machine other = auction.machine();
 
     @Test
-    @ExpectedToFail(
-            value = "it must override an unseen price, and cannot tell the two apart",
-            withExceptions = AssertionError.class)
     void anUnreadChangeInTheLastCallRevivesNoBid() {
         main.send(place("north", 100));
         other.send(withdraw("north"));
@@ -30,9 +27,6 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no machine can withdraw a line that it has not seen",
-            withExceptions = AssertionError.class)
     void aFurtherBidWithNoReceiptDoesNotTurnUpAfterItsLotWasCleared() {
         main.send(place("north", 100));
         main.send(Way.HELD, place("north", 190), Slip.Kind.FURTHER);
@@ -42,9 +36,6 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a sole bid is sent at once, and only a read takes it back",
-            withExceptions = AssertionError.class)
     void aSoleBidThatNoReadFollowsBringsBackNoFurtherOne() {
         main.list();
         other.send(place("north", 190), Slip.Kind.FURTHER);
@@ -54,9 +45,6 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an entry can withdraw only a line that its sender knows of",
-            withExceptions = AssertionError.class)
     void aBookStopsAnEarlierBidThatNoReadShows() {
         other.send(Way.HELD, place("south", 190));
         main.send(new Request.Book(List.of()));
@@ -65,12 +53,75 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "so near the close a book goes by the last read", withExceptions = AssertionError.class)
     void aBookThatGetsNoReadBeforeTheCloseLeavesNoOtherBid() {
         main.list();
         other.send(place("south", 190));
         auction.lastCall();
-        main.send(Way.NEVER_READ, new Request.Book(List.of(PaperAuction.wish("north", 50, ""))));
+        main.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 50, ""))));
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void anUnreadChangeInTheLastCallLeavesANewBidOnItsLine() {
+        main.send(place("north", 100));
+        other.send(withdraw("north"));
+        other.send(place("north", 70));
+        auction.lastCall();
+        main.send(Way.NEVER_READ, replace("north", 190));
+        assertThat(auction.standing()).containsExactly("north 70");
+        assertThat(other.list()).containsExactly("north 70 acknowledged");
+    }
+
+    @Test
+    void butItOverridesAnUnseenPriceFromABook() {
+        main.send(place("north", 100));
+        other.send(new Request.Book(List.of(wish("north", 190, ""))));
+        auction.lastCall();
+        main.send(Way.NEVER_READ, replace("north", 50));
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(other.list()).containsExactly("north 50 acknowledged");
+    }
+
+    @Test
+    void aSoleBidBringsBackNoFurtherOneThatWasChangedByItsReference() {
+        main.list();
+        Request file = place(wish("north", 190, "a"), wish("south", 190, "b"));
+        other.send(file, Slip.Kind.FURTHER);
+        other.send(withdraw("a"));
+        other.send(replace("b", 50));
+        main.send(Way.NEVER_READ, file);
+        assertThat(auction.standing()).containsExactly("south 50");
+        main.resend();
+        assertThat(auction.standing()).containsExactly("south 50");
+    }
+
+    @Test
+    void anUnreadBidThatIsNewGetsPastAGuardAndAnEarlierBook() {
+        main.list();
+        other.send(new Request.Book(List.of(wish("east", 10, ""))));
+        other.send(place(wish("north", 190, "a")), Slip.Kind.FURTHER);
+        other.send(withdraw("a"));
+        main.send(Way.UNREAD, place(wish("north", 60, ""), wish("south", 70, "")));
+        assertThat(auction.standing()).containsExactly("east 10", "north 60", "south 70");
+    }
+
+    @Test
+    void aSweptBidHoldsNoFundsAndIsNotPlacedAgain() {
+        other.send(Way.HELD, place("south", 190));
+        main.send(new Request.Book(List.of(wish("north", 50, ""))));
+        auction.arrive();
+        assertThat(other.list()).containsExactlyInAnyOrder("north 50 acknowledged", "south 190 withdrawn");
+        assertThat(other.setting(Way.CONFIRMED).funds().heldCents()).isEqualTo(50_000);
+        auction.postpone();
+        other.send(PaperAuction.again());
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aFurtherBidThatNoReadShowsIsWithdrawnByItsLotAndReference() {
+        main.send(Way.HELD, place(wish("north", 190, "a")), Slip.Kind.FURTHER);
+        other.send(new Request.Withdraw(List.of(BidName.of("north", "a"))));
+        auction.arrive();
+        assertThat(auction.standing()).isEmpty();
     }
 }

@@ -15,6 +15,7 @@ import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.Rank;
 import java.time.Duration;
 import java.util.List;
@@ -455,7 +456,8 @@ class TwoMachinesTest {
                 Optional.of(new Ask(money(399), Optional.empty())),
                 money(500),
                 "",
-                Origin.ELSEWHERE);
+                Origin.ELSEWHERE,
+                Scope.LINE);
         thief.carryOut(
                 Way.CONFIRMED,
                 setting,

@@ -10,6 +10,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
@@ -22,7 +23,7 @@ import java.util.OptionalInt;
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
- * So does the line of a set's member until the set is committed.
+ * So does the line of a set's member until the set is committed, and that of a conditional change until it is overridden.
  *
  * <p>It goes by keys and knows nothing of accounts. An account has one key that counts in an auction, so a revocation only
  * changes which key is asked about, and it does not matter whether an entry or the order arrives here first.
@@ -63,6 +64,10 @@ public final class Book implements DepositCounter {
     private final KeyTotals keys;
     private final LineTops lines;
     private final StagedSets sets;
+    private final Floors floors;
+    /** The sets that will sweep once they are whole. */
+    private final BitSet dueSweeps = new BitSet();
+
     private final Map<Integer, Doubt> doubts = new HashMap<>();
 
     /** By slot number, as are the next two. */
@@ -83,6 +88,7 @@ public final class Book implements DepositCounter {
         this.keys = new KeyTotals(salt, overflow);
         this.lines = new LineTops(salt, overflow);
         this.sets = new StagedSets(salt, overflow);
+        this.floors = new Floors(lines, keys);
     }
 
     @Override
@@ -158,15 +164,22 @@ public final class Book implements DepositCounter {
         boolean isNew = !seen.get(number);
         seen.set(number);
         Precedence precedence = entries.precedence(index, slot);
-        int set = precedence.tag() == Entries.NO_TAG ? NONE : sets.set(key, precedence.revision(), precedence.tag());
+        Scope scope = entries.scope(index);
+        boolean waits = precedence.tag() != Entries.NO_TAG || scope instanceof Scope.Conditional;
+        int set = waits ? sets.set(key, precedence.revision(), precedence.tag()) : NONE;
+        boolean sweeps = isCertain && scope.equals(Scope.SWEEP);
         if (entries.isCommit(index)) {
             boolean isDoubted = !isCertain && (isNew || doubtedCommits.get(number));
             keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedCommits.get(number)));
             doubtedCommits.set(number, isDoubted);
             sets.commit(set, isCertain ? entries.commit(index).count() : 0);
+            dueSweeps.set(set, sweeps || dueSweeps.get(set));
         } else {
             int knownLines = lines.size();
             int line = lines.add(key, entries.lot(index), entries.line(index, slot));
+            if (line == knownLines && floors.hasAny(key)) {
+                floors.over(key, entries.lot(index)).forEach(floor -> raise(line, floor));
+            }
             if (isNew) {
                 keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
                 keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
@@ -191,7 +204,18 @@ public final class Book implements DepositCounter {
         }
         if (set != NONE) {
             sets.releaseIfWhole(set, member -> release(key, sets.member(member)));
+            if (dueSweeps.get(set) && sets.isWhole(set)) {
+                dueSweeps.clear(set);
+                sweep(key, Floors.EVERY_LOT, precedence.revision(), number);
+            }
+        } else if (sweeps) {
+            sweep(key, entries.lot(index), precedence.revision(), number);
         }
+    }
+
+    private void sweep(int key, int lot, long revision, int slot) {
+        Top floor = new Top(revision - 1, slot, NONE, WITHDRAWN);
+        floors.lift(key, lot, floor, line -> raiseAndCount(key, line, floor));
     }
 
     private void stage(int line, Top entry) {
@@ -206,12 +230,16 @@ public final class Book implements DepositCounter {
     }
 
     private void release(int key, StagedSets.Member member) {
-        long beforeCents = heldCents(member.line());
-        int doubtedLines = doubts.size();
-        raise(member.line(), asTop(member));
+        raiseAndCount(key, member.line(), asTop(member));
         keys.add(key, Sum.CHANGES, 1);
+    }
+
+    private void raiseAndCount(int key, int line, Top entry) {
+        long beforeCents = heldCents(line);
+        int doubtedLines = doubts.size();
+        raise(line, entry);
         keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
-        keys.add(key, Sum.HELD_CENTS, heldCents(member.line()) - beforeCents);
+        keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
     }
 
     /** Makes a certain entry its line's top, unless it is overridden. */

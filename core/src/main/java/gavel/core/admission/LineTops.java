@@ -6,8 +6,9 @@ import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** Numbers the {@link Book}'s lines, and packs what it knows of each into three longs. */
+/** Numbers the {@link Book}'s lines, and packs what it knows of each into four longs. */
 final class LineTops {
     /** In place of a deposit. */
     static final long WITHDRAWN = -1;
@@ -22,13 +23,24 @@ final class LineTops {
     private static final int REVISION = 0;
     private static final int DEPOSIT = 1;
     private static final int SET_AND_STAGED = 2;
+    /** The previous line of its key, and the previous one of its bucket. */
+    private static final int CHAINS = 3;
+
+    /** A key's lines on one lot share a bucket with some others, which costs less than a row for each key and lot. */
+    private static final int BUCKETS = 1 << 14;
+
     private static final int LOW_BITS = Long.numberOfLeadingZeros(Revision.MOST);
     private static final int HIGH_BITS = 6;
 
     private final SlotTable table;
+    private final long salt;
+    private final int[] lastOfBucket = new int[BUCKETS];
+    private final PagedRows lastOfKey;
 
     LineTops(long salt, PagedRows.Overflow overflow) {
-        this.table = new SlotTable(SET_AND_STAGED + 1, salt, overflow);
+        this.table = new SlotTable(CHAINS + 1, salt, overflow);
+        this.salt = salt;
+        this.lastOfKey = new PagedRows(1, overflow);
     }
 
     int key(int line) {
@@ -50,7 +62,30 @@ final class LineTops {
 
     /** The line's number, which it gets now if it has none. */
     int add(int key, int lot, Line line) {
-        return table.add(new Digest(line.high(), line.low(), key, lot));
+        int known = size();
+        int number = table.add(new Digest(line.high(), line.low(), key, lot));
+        if (number == known) {
+            int bucket = bucket(key, lot);
+            lastOfKey.growTo(key);
+            table.set(number, CHAINS, lastOfKey.get(key, 0) << Integer.SIZE | lastOfBucket[bucket]);
+            lastOfKey.set(key, 0, number + 1L);
+            lastOfBucket[bucket] = number + 1;
+        }
+        return number;
+    }
+
+    /** Of a key that has a line. */
+    IntStream ofKey(int key) {
+        return IntStream.iterate(
+                (int) lastOfKey.get(key, 0) - 1,
+                line -> line != NONE,
+                line -> (int) (table.get(line, CHAINS) >>> Integer.SIZE) - 1);
+    }
+
+    /** The key's lines on the lot, among others. */
+    IntStream near(int key, int lot) {
+        return IntStream.iterate(
+                lastOfBucket[bucket(key, lot)] - 1, line -> line != NONE, line -> (int) table.get(line, CHAINS) - 1);
     }
 
     Optional<Top> top(int line) {
@@ -78,6 +113,10 @@ final class LineTops {
 
     void setStaged(int line, int member) {
         setNumbers(line, set(line), member);
+    }
+
+    private int bucket(int key, int lot) {
+        return (int) SlotTable.hash(new Digest(key, lot, 0, 0), salt) & (BUCKETS - 1);
     }
 
     private int set(int line) {

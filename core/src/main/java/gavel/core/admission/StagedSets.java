@@ -79,9 +79,13 @@ final class StagedSets {
         sets.set(set, COMMITTED, Math.max(sets.get(set, COMMITTED), size));
     }
 
+    boolean isWhole(int set) {
+        return sets.get(set, COMMITTED) > 0 && sets.get(set, ARRIVED) >= sets.get(set, COMMITTED);
+    }
+
     /** If the set is whole, gives each member that still waits. */
     void releaseIfWhole(int set, IntConsumer each) {
-        if (sets.get(set, COMMITTED) > 0 && sets.get(set, ARRIVED) >= sets.get(set, COMMITTED)) {
+        if (isWhole(set)) {
             for (int at = (int) sets.get(set, LATEST) - 1; at >= 0; at = (int) members.get(at, SET_AND_PREVIOUS) - 1) {
                 each.accept(at);
             }

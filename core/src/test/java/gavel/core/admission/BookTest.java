@@ -16,6 +16,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -159,6 +160,22 @@ class BookTest {
         assertThat(limit.effect(slot(entry), entry, 0).addedCents()).isZero();
         limit.count(slot(entry), entry, 0);
         assertThat(limit.heldCents(KEY)).isZero();
+    }
+
+    @Test
+    void aSweepFreesTheDepositsOfEarlierBidsInWhateverOrderItComes() {
+        Sealer.Value withdrawal = Sealer.Value.withdrawal(
+                ACCOUNT, 0, Line.FIRST, new Revision(bidOn(1, 5, 0).revision(0)), Entries.NO_MARK);
+        Sealer.SealedSet empty = Batches.SEALER.sealBook(List.of(withdrawal), false, random);
+        Entries ofLot = Batches.SEALER.seal(List.of(withdrawal.with(Scope.SWEEP)), random);
+        for (int round = 0; round < 60; round++) {
+            List<Entries> all = new ArrayList<>(List.of(bidOn(2, 1, 100), bidOn(3, 4, 10), bidOn(4, 6, 3)));
+            all.addAll(round % 2 == 0 ? List.of(ofLot) : List.of(empty.members(), empty.commit()));
+            Collections.shuffle(all, random);
+            Book fresh = emptyBook(round);
+            all.forEach(entry -> fresh.count(slot(entry), entry, 0));
+            assertThat(fresh.heldCents(KEY)).isEqualTo(3);
+        }
     }
 
     /** On the lines from 1 up. */

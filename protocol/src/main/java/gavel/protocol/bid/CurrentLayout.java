@@ -34,6 +34,11 @@ final class CurrentLayout implements Layout {
     private static final byte BID = 1;
     private static final byte WITHDRAWAL = 2;
     private static final byte COMMIT = 3;
+
+    // Flags that are added to a kind.
+    private static final int SWEEP = 16;
+    private static final int CONDITIONAL = 32;
+
     private static final Offsets OFFSETS =
             new Offsets(KEY_AT, LINE_AT, MARK_AT, U_AT, BODY_AT, PROOF_AT, SIGNATURE_AT, SIZE);
 
@@ -78,8 +83,31 @@ final class CurrentLayout implements Layout {
                 .put(commit.slots().bytes());
     }
 
+    /** Call it once the header has its kind. A conditional change is in no set, and uses the place of a tag. */
+    static void putScope(byte[] bytes, int at, Scope scope) {
+        if (scope instanceof Scope.Conditional(long seen)) {
+            bytes[at + KIND_AT] |= CONDITIONAL;
+            ByteBuffer.wrap(bytes).putLong(at + TAG_AT, seen);
+        } else if (scope.equals(Scope.SWEEP)) {
+            bytes[at + KIND_AT] |= SWEEP;
+        }
+    }
+
+    static Scope scope(byte[] bytes, int at) {
+        if (has(bytes, at, CONDITIONAL)) {
+            return new Scope.Conditional(ByteBuffer.wrap(bytes).getLong(at + TAG_AT));
+        }
+        return has(bytes, at, SWEEP) ? Scope.SWEEP : Scope.LINE;
+    }
+
+    static long tag(byte[] bytes, int at) {
+        return has(bytes, at, CONDITIONAL)
+                ? Entries.NO_TAG
+                : ByteBuffer.wrap(bytes).getLong(at + TAG_AT);
+    }
+
     static boolean isCommit(byte[] bytes, int at) {
-        return bytes[at] == VERSION && bytes[at + KIND_AT] == COMMIT;
+        return bytes[at] == VERSION && kind(bytes, at) == COMMIT;
     }
 
     @Override
@@ -96,20 +124,26 @@ final class CurrentLayout implements Layout {
         if (!isSealed(bytes, at) && !isWithdrawal(bytes, at)) {
             return Optional.of("is not a bid, a withdrawal or a commit");
         }
+        boolean inSet = tag(bytes, at) != Entries.NO_TAG;
+        if (has(bytes, at, SWEEP) && !isCommit(bytes, at) && (inSet || !isWithdrawal(bytes, at))) {
+            return Optional.of("is a sweep, so must be a commit, or a withdrawal in no set");
+        }
+        if (scope(bytes, at) instanceof Scope.Conditional(long seen)
+                && (seen < 0 || seen >= revision || has(bytes, at, SWEEP))) {
+            return Optional.of("is conditional, so must name a revision below its own, and be no sweep");
+        }
         int index = ByteBuffer.wrap(bytes).getInt(at + INDEX_AT);
-        if (index < 0 || (index > 0 && isZero(bytes, at + TAG_AT, at + LINE_AT))) {
+        if (index < 0 || (index > 0 && !inSet)) {
             return Optional.of("has an index that is negative, or one with no set's tag");
         }
         if (isCommit(bytes, at) && (index == 0 || lot(bytes, at) != 0 || depositCents(bytes, at) != 0)) {
             return Optional.of("is a commit, so must have members, and no lot or deposit");
         }
-        if (isPlain(bytes, at) && !isZero(bytes, at + TAG_AT, at + LINE_AT)) {
+        if (isPlain(bytes, at) && inSet) {
             return Optional.of("is in a set, so must name a line");
         }
         boolean hasPosition = !isZero(bytes, at + LINK_AT, at + LINK_AT + Long.BYTES);
-        if (isZero(bytes, at + TAG_AT, at + LINE_AT)
-                ? !hasPosition && !isZero(bytes, at + LINK_AT, at + SIGNATURE_AT)
-                : hasPosition) {
+        if (inSet ? hasPosition : !hasPosition && !isZero(bytes, at + LINK_AT, at + SIGNATURE_AT)) {
             return Optional.of(
                     "has a link, which must name a position unless it is in a set, and there must name none");
         }
@@ -130,12 +164,12 @@ final class CurrentLayout implements Layout {
 
     @Override
     public boolean isSealed(byte[] bytes, int at) {
-        return bytes[at + KIND_AT] == BID || isCommit(bytes, at);
+        return kind(bytes, at) == BID || isCommit(bytes, at);
     }
 
     @Override
     public boolean isWithdrawal(byte[] bytes, int at) {
-        return bytes[at + KIND_AT] == WITHDRAWAL;
+        return kind(bytes, at) == WITHDRAWAL;
     }
 
     @Override
@@ -156,5 +190,13 @@ final class CurrentLayout implements Layout {
     @Override
     public long depositCents(byte[] bytes, int at) {
         return ByteBuffer.wrap(bytes).getLong(at + DEPOSIT_AT);
+    }
+
+    private static int kind(byte[] bytes, int at) {
+        return bytes[at + KIND_AT] & ~(SWEEP | CONDITIONAL);
+    }
+
+    private static boolean has(byte[] bytes, int at, int flag) {
+        return (bytes[at + KIND_AT] & flag) != 0;
     }
 }

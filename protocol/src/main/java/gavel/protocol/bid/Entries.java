@@ -121,7 +121,11 @@ public record Entries(byte[] bytes) {
 
     /** What all entries of its set have in common, or {@link #NO_TAG}. */
     public long tag(int index) {
-        return isOld() ? NO_TAG : ByteBuffer.wrap(bytes).getLong(at(index) + TAG_AT);
+        return isOld() ? NO_TAG : CurrentLayout.tag(bytes, at(index));
+    }
+
+    public Scope scope(int index) {
+        return isOld() ? Scope.LINE : CurrentLayout.scope(bytes, at(index));
     }
 
     /** Whether it is a bid or a withdrawal that counts only with the rest of its set. */

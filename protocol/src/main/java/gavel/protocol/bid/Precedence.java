@@ -16,6 +16,11 @@ public record Precedence(long revision, long tag, boolean withdrawal, Digest slo
         return compareTo(other) > 0;
     }
 
+    /** What all entries of a set have in common. A {@link Scope#SWEEP sweep} ends the bids with a lower date. */
+    public Precedence date() {
+        return new Precedence(revision, tag, false, Digest.ZERO);
+    }
+
     @Override
     public int compareTo(Precedence other) {
         if (revision != other.revision) {

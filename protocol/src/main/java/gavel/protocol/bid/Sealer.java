@@ -55,7 +55,8 @@ public record Sealer(Cluster cluster, Digest auction) {
             long mark,
             Optional<Money> amount,
             Money deposit,
-            int megawatts) {
+            int megawatts,
+            Scope scope) {
         public Value {
             if (megawatts < 0 || (megawatts > 0 && amount.isEmpty())) {
                 throw new IllegalArgumentException("only a bid has a quantity, which cannot be negative");
@@ -70,7 +71,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                 long mark,
                 Optional<Money> amount,
                 Money deposit) {
-            this(bidder, lot, line, revision, mark, amount, deposit, 0);
+            this(bidder, lot, line, revision, mark, amount, deposit, 0, Scope.LINE);
         }
 
         public static Value bid(
@@ -87,7 +88,11 @@ public record Sealer(Cluster cluster, Digest auction) {
         }
 
         public Value withMegawatts(int quantity) {
-            return new Value(bidder, lot, line, revision, mark, amount, deposit, quantity);
+            return new Value(bidder, lot, line, revision, mark, amount, deposit, quantity, scope);
+        }
+
+        public Value with(Scope other) {
+            return new Value(bidder, lot, line, revision, mark, amount, deposit, megawatts, other);
         }
 
         @Override
@@ -133,7 +138,16 @@ public record Sealer(Cluster cluster, Digest auction) {
      * Seals values that are to count together or not at all. They must have one bidder and one revision.
      * The members open only through the commit.
      */
-    public SealedSet sealSet(List<Value> values, boolean writeOnly, RandomGenerator random) {
+    public SealedSet sealSet(List<Value> values, RandomGenerator random) {
+        return sealSet(values, Scope.LINE, false, random);
+    }
+
+    /** A set that also ends every earlier bid of the account, known or not. */
+    public SealedSet sealBook(List<Value> values, boolean writeOnly, RandomGenerator random) {
+        return sealSet(values, Scope.SWEEP, writeOnly, random);
+    }
+
+    private SealedSet sealSet(List<Value> values, Scope scope, boolean writeOnly, RandomGenerator random) {
         Value first =
                 values.stream().findFirst().orElseThrow(() -> new IllegalArgumentException("a set needs a member"));
         Bidder bidder = first.bidder();
@@ -163,6 +177,7 @@ public record Sealer(Cluster cluster, Digest auction) {
         ByteBuffer commit = ByteBuffer.allocate(Entries.SIZE);
         CurrentLayout.putCommitHeader(commit, first.revision().value(), key, Commit.of(slots));
         commit.putLong(Entries.TAG_AT, tag);
+        CurrentLayout.putScope(commit.array(), 0, scope);
         Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(commit.array(), 0);
         Unsealed nothing = new Unsealed(0, bidder.shard(), new Content(0, 0), r);
         var _ = chain(commit.array(), putCiphertexts(commit.array(), List.of(nothing), random), last);
@@ -174,10 +189,6 @@ public record Sealer(Cluster cluster, Digest auction) {
                                 out.array(), run.getFirst() * Entries.SIZE, (run.getLast() + 1) * Entries.SIZE),
                         Collections.nCopies(run.size(), bidder)));
         return new SealedSet(Entries.concat(members), sign(commit.array(), List.of(bidder)));
-    }
-
-    public SealedSet sealSet(List<Value> values, RandomGenerator random) {
-        return sealSet(values, false, random);
     }
 
     /** The cents of what {@link #read} gives. */
@@ -288,6 +299,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                     value.deposit(),
                     value.line(),
                     value.mark());
+            CurrentLayout.putScope(out.array(), at, value.scope());
             KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
             byte[] fresh = new byte[Digest.SIZE];
             random.nextBytes(fresh);

@@ -21,6 +21,7 @@ final class LineStandings extends Standings {
         this.lines = cut.lines();
         BitSet incomplete = cut.sets().close(this::hasAccount);
         lines.putInOrder(incomplete);
+        cut.scopes().apply(slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot));
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));

@@ -74,15 +74,27 @@ final class Lines implements LineRules.Table {
         }
         buried.stream().map(this::lastOnLineOf).forEach(disordered::set);
         disordered.stream().forEach(last -> {
-            int[] downwards = IntStream.iterate(last, slot -> slot != LineRules.NONE, this::below)
-                    .filter(slot -> !absent.get(slot))
-                    .toArray();
+            int[] downwards = downFrom(last).filter(slot -> !absent.get(slot)).toArray();
             IntSort.sort(downwards, 0, downwards.length, this::overrides);
             for (int i = 0; i < downwards.length; i++) {
                 chain(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE);
                 overridden.set(downwards[i], i > 0);
             }
         });
+    }
+
+    IntStream downFrom(int top) {
+        return IntStream.iterate(top, slot -> slot != LineRules.NONE, this::below);
+    }
+
+    /** Marks the slot as overridden, and gives it another one below it, or none. */
+    void bury(int slot, int next) {
+        chain(slot, next);
+        overridden.set(slot);
+    }
+
+    void uncover(int slot) {
+        overridden.clear(slot);
     }
 
     IntStream overridden() {

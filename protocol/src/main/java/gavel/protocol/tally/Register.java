@@ -29,6 +29,7 @@ public final class Register {
     private static final int PREVIOUS_AND_KEY = REVISION + 1;
     private static final int LINE_HIGH = PREVIOUS_AND_KEY + 1;
     private static final int LINE_LOW = LINE_HIGH + 1;
+    private static final int MARK = LINE_LOW + 1;
 
     // A key's columns. Its slots are a chain back from the latest, by their numbers plus one.
     private static final int TOTAL_DEPOSITS = 0;
@@ -49,6 +50,7 @@ public final class Register {
     private final SlotTable keyNumbers;
     private final Copies copies;
     private final Sets sets;
+    private final Scopes scopes;
     private final Lines lines = new Lines(this);
 
     /** By lane and batch number. Only the rules of earlier releases read these, which may be on disk. */
@@ -73,10 +75,11 @@ public final class Register {
         // Commits are filed as one more lot, which has no pages.
         this.rows = new int[lots + 1];
         this.blocksByLot = new int[lots + 1][0];
-        this.slots = new SlotTable(LINE_LOW + 1, salt, overflow);
+        this.slots = new SlotTable(MARK + 1, salt, overflow);
         this.keyNumbers = new SlotTable(LATEST + 1, salt, overflow);
         this.copies = new Copies(slots);
         this.sets = new Sets(this, salt, overflow);
+        this.scopes = new Scopes(this, overflow);
     }
 
     /** Files batches, in any order. One that is filed already is passed over, unless its stamp is now an earlier one. */
@@ -102,6 +105,10 @@ public final class Register {
 
     Sets sets() {
         return sets;
+    }
+
+    Scopes scopes() {
+        return scopes;
     }
 
     Lines lines() {
@@ -191,6 +198,10 @@ public final class Register {
         return slots.get(number, REVISION);
     }
 
+    long mark(int number) {
+        return slots.get(number, MARK);
+    }
+
     public boolean isWithdrawal(int number) {
         return withdrawals.get(number);
     }
@@ -264,12 +275,14 @@ public final class Register {
                 copies.addAnother(number, copy, verified);
             }
             if (verified && !wasVerified && !isRetired(number)) {
+                int key = lot < lots() ? key(number) : number(entries.key(index));
+                scopes.add(number, key, entries.scope(index));
                 if (lot < lots()) {
                     // The order matters: a slot's place on its line depends on its set's tag.
                     sets.addIfMember(number, entries, index);
                     lines.add(number, line(number));
                 } else {
-                    sets.addCommit(number, number(entries.key(index)), entries, index);
+                    sets.addCommit(number, key, entries, index);
                 }
             }
         }
@@ -300,6 +313,7 @@ public final class Register {
         Line line = entries.line(index, slot);
         slots.set(number, LINE_HIGH, line.high());
         slots.set(number, LINE_LOW, line.low());
+        slots.set(number, MARK, entries.mark(index));
         slots.set(number, DEPOSIT, depositCents);
         slots.set(number, REVISION, entries.revision(index));
         slots.set(number, PREVIOUS_AND_KEY, keyNumbers.get(key, LATEST) << Integer.SIZE | key);

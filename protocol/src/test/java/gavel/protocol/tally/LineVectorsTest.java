@@ -157,7 +157,7 @@ class LineVectorsTest {
                         .withMegawatts(1),
                 Sealer.Value.bid(bidder, 2, Line.numbered(2), now, Entries.NO_MARK, AMOUNT, DEPOSIT)
                         .withMegawatts(2),
-                new Sealer.Value(bidder, 0, Line.FIRST, now, Entries.NO_MARK, Optional.empty(), Money.ZERO, 0));
+                new Sealer.Value(bidder, 0, Line.FIRST, now, Entries.NO_MARK, Optional.empty(), Money.ZERO));
         byte[] salts = new byte[32 * values.size()];
         new Random(1).nextBytes(salts);
         var set = sealer.sealSet(values, new Random(1));
@@ -206,7 +206,7 @@ class LineVectorsTest {
         int megawatts = amount.isPresent() && !reference.isEmpty() ? 673 : 0;
         long mark = secrets.mark(lot, reference);
         List<Sealer.Value> value =
-                List.of(new Sealer.Value(bidder, lot, line, revision, mark, amount, deposit, megawatts));
+                List.of(new Sealer.Value(bidder, lot, line, revision, mark, amount, deposit).withMegawatts(megawatts));
         long seed = revision.value() + line.low();
         byte[] random = new byte[32 + (writeOnly ? 64 : 0) + (amount.isPresent() ? 64 : 0)];
         new Random(seed).nextBytes(random);

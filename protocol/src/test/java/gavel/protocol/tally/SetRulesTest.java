@@ -9,6 +9,7 @@ import static gavel.protocol.tally.Status.WON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.Listing;
+import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Commit;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
@@ -45,7 +46,19 @@ class SetRulesTest {
     private static final int STRANGER = 2;
 
     /** @param index a commit's count */
-    private record Sent(Entry entry, long tag, int index, Optional<Digest> commits) {
+    private record Sent(Entry entry, long tag, int index, Optional<Digest> commits, int flags) {
+        Sent(Entry entry, long tag, int index, Optional<Digest> commits) {
+            this(entry, tag, index, commits, 0);
+        }
+
+        Sent sweeping() {
+            return new Sent(entry, tag, index, commits, 16);
+        }
+
+        Sent havingSeen(Sent seen) {
+            return new Sent(entry, seen.entry.revision(), index, commits, 32);
+        }
+
         Sent forged() {
             return new Sent(entry.copy(false), tag, index, commits);
         }
@@ -129,6 +142,59 @@ class SetRulesTest {
                 .contains(first.entry.slot());
         assertThat(reveal(List.of(first, commit)).leafOf(slot)).isEmpty();
         assertThat(reveal(List.of(first, second, commit.forged())).leafOf(slot)).isEmpty();
+    }
+
+    @Test
+    void aBookEndsItsAccountsEarlierBidsOnceItIsComplete() {
+        Sent unseen = single(0, 3, 0, 90);
+        assertThat(statuses(first, second, commit.sweeping(), unseen, single(1, 3, 0, 10)))
+                .containsExactly(WON, LOST, WITHDRAWN, LOST);
+        assertThat(statuses(first, commit.sweeping(), unseen)).containsExactly(INCOMPLETE, WON);
+        assertThat(statuses(first, commit(first).sweeping(), single(0, 3, 2, 90)))
+                .containsExactly(LOST, WON);
+        Sent rival = member(1, -TAG, 0, 3, 60);
+        assertThat(statuses(
+                        first, commit(first).sweeping(), rival, commit(rival).sweeping()))
+                .containsExactly(WON, WITHDRAWN);
+    }
+
+    @Test
+    void aPriceThatWasSweptLosesItsTieAndOneThatABookKeptDoesNot() {
+        Sent early = single(0, 3, 0, 90);
+        assertThat(statuses(early, single(1, 1, 0, 90), first, commit(first).sweeping(), single(0, 3, 2, 90)))
+                .containsExactly(WITHDRAWN, WON, LOST, LOST);
+        assertThat(statuses(
+                        single(0, 1, 0, 50),
+                        single(1, 1, 0, 50),
+                        first,
+                        commit(first).sweeping()))
+                .containsExactly(WITHDRAWN, LOST, WON);
+    }
+
+    @Test
+    void aSweepingWithdrawalEndsTheEarlierBidsOfItsLot() {
+        assertThat(statuses(withdrawal(2, 1).sweeping(), morning, single(0, 3, 2, 10)))
+                .containsExactly(Status.APPLIED, WITHDRAWN, WON);
+    }
+
+    @Test
+    void aConditionalChangeOverridesAPriceAndLapsesAfterAWithdrawalOrASweep() {
+        Sent change = single(0, 1, 5, 90).havingSeen(morning);
+        assertThat(statuses(morning, first, commit(first).sweeping(), change))
+                .containsExactly(WITHDRAWN, WITHDRAWN, WON);
+        assertThat(statuses(change)).containsExactly(WON);
+        assertThat(statuses(morning, withdrawal(1, 1), change)).containsExactly(WITHDRAWN, Status.APPLIED, WITHDRAWN);
+        assertThat(statuses(morning, withdrawal(2, 1).sweeping(), single(0, 1, 2, 10), change))
+                .containsExactly(WITHDRAWN, Status.APPLIED, WON, WITHDRAWN);
+    }
+
+    private Sent withdrawal(int line, int ms) {
+        Entry bid = single(0, line, ms, 0).entry;
+        return new Sent(
+                new Entry(0, 0, 0, Amounts.UNOPENABLE, bid.replaces(), bid.revision(), true, true, bid.slot()),
+                0,
+                0,
+                Optional.empty());
     }
 
     /** What the TypeScript client must make of the same bytes. */
@@ -231,6 +297,7 @@ class SetRulesTest {
             sent.commits.ifPresent(hash -> bytes.put(Entries.KIND_AT, (byte) 3)
                     .putLong(Entries.DEPOSIT_AT, 0)
                     .put(Entries.LINE_AT, hash.bytes()));
+            bytes.array()[Entries.KIND_AT] |= (byte) sent.flags;
             batches.add(new CheckedBatch(
                     new StampedBatch(header, at + 1, new Entries(bytes.array())), plain.slots(), plain.wellSigned()));
         }

@@ -234,14 +234,14 @@ final class SealedRows {
 
     private Value value(BidRow bid, Revision revision) {
         return new Value(
-                bidder(bid),
-                bid.lot(),
-                new Line(0, bid.lineId().number()),
-                revision,
-                Entries.NO_MARK,
-                bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
-                new Money(bid.deposit()),
-                bid.quantity());
+                        bidder(bid),
+                        bid.lot(),
+                        new Line(0, bid.lineId().number()),
+                        revision,
+                        Entries.NO_MARK,
+                        bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
+                        new Money(bid.deposit()))
+                .withMegawatts(bid.quantity());
     }
 
     private void keep(int position, Entries entry) {

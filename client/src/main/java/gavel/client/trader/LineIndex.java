@@ -1,0 +1,139 @@
+package gavel.client.trader;
+
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Scope;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Words by lot and line, highest first. A sweep is also put on every other line where it ends a word, so whatever reads a line
+ * sees it as a withdrawal there. A conditional change that has lapsed is on no line.
+ */
+final class LineIndex {
+    private final Comparator<Word> highestFirst;
+    private final BiPredicate<Word, Word> binds;
+    private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
+    private final List<Word> books = new ArrayList<>();
+    private final Map<String, List<Word>> sweepsByLot = new HashMap<>();
+    private final Set<String> lotsWithConditions = new HashSet<>();
+
+    /** @param binds whether a conditional change, the first word, has to reckon with the second */
+    LineIndex(Comparator<Word> lowestFirst, BiPredicate<Word, Word> binds) {
+        this.highestFirst = lowestFirst.reversed();
+        this.binds = binds;
+    }
+
+    Set<String> lots() {
+        return byLot.keySet();
+    }
+
+    /** Their commits. */
+    List<Word> books() {
+        return books;
+    }
+
+    /** The lot's own words, lapsed ones too. */
+    Stream<Word> words(String lot) {
+        return byLot.getOrDefault(lot, Map.of()).values().stream()
+                .flatMap(line -> line.stream().filter(word -> word.id.equals(line.getLast().id)));
+    }
+
+    Stream<Word> sweeps(String lot) {
+        return Stream.concat(books.stream(), sweepsByLot.getOrDefault(lot, List.of()).stream());
+    }
+
+    Map<Line, List<Word>> on(String lot) {
+        Map<Line, List<Word>> lines = byLot.getOrDefault(lot, Map.of());
+        if (!lotsWithConditions.contains(lot)) {
+            return lines;
+        }
+        Map<Line, List<Word>> left = new LinkedHashMap<>(lines);
+        left.replaceAll((_, line) -> withoutLapsed(line));
+        left.values().removeIf(List::isEmpty);
+        return left;
+    }
+
+    /** Takes a book's commit after its members. */
+    void add(Word word) {
+        if (word.isCommit()) {
+            books.add(word);
+            byLot.values().forEach(lines -> lines.values().forEach(line -> sweep(line, word)));
+            return;
+        }
+        String lot = word.id.lot();
+        Map<Line, List<Word>> lines = byLot.computeIfAbsent(lot, _ -> new LinkedHashMap<>(2));
+        List<Word> line = lines.computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
+        insert(line, word);
+        if (line.getLast().equals(word)) {
+            sweeps(lot).forEach(sweep -> sweep(line, sweep));
+        }
+        if (word.sweeps()) {
+            sweepsByLot.computeIfAbsent(lot, _ -> new ArrayList<>(1)).add(word);
+            lines.values().forEach(other -> sweep(other, word));
+        } else if (word.scope() instanceof Scope.Conditional) {
+            lotsWithConditions.add(lot);
+        }
+    }
+
+    /** Not for a commit. */
+    void remove(Word word) {
+        String lot = word.id.lot();
+        Map<Line, List<Word>> lines = byLot.getOrDefault(lot, new HashMap<>());
+        sweepsByLot.getOrDefault(lot, new ArrayList<>()).remove(word);
+        for (Line number : word.sweeps() ? List.copyOf(lines.keySet()) : List.of(word.id.line())) {
+            lines.computeIfPresent(number, (_, line) -> {
+                line.remove(word);
+                while (!line.isEmpty() && !line.getLast().id.equals(new LineId(lot, number))) {
+                    line.removeLast();
+                }
+                return line.isEmpty() ? null : line;
+            });
+        }
+    }
+
+    private void sweep(List<Word> line, Word sweep) {
+        if (line.stream().noneMatch(sweep::isInSetOf)
+                && sweep.precedence.date().overrides(line.getLast().precedence.date())) {
+            insert(line, sweep);
+        }
+    }
+
+    private void insert(List<Word> line, Word word) {
+        boolean onTop = line.isEmpty() || highestFirst.compare(word, line.getFirst()) < 0;
+        int position = onTop ? -1 : Collections.binarySearch(line, word, highestFirst);
+        if (position < 0) {
+            line.add(-position - 1, word);
+        }
+    }
+
+    private List<Word> withoutLapsed(List<Word> line) {
+        List<Word> upwards = new ArrayList<>();
+        for (Word word : line.reversed()) {
+            if (!hasLapsed(word, upwards) && (!upwards.isEmpty() || word.id.equals(line.getLast().id))) {
+                upwards.add(word);
+            }
+        }
+        return upwards.reversed();
+    }
+
+    private boolean hasLapsed(Word word, List<Word> below) {
+        if (!(word.scope() instanceof Scope.Conditional(long seen))) {
+            return false;
+        }
+        Stream<Word> sweeps =
+                sweeps(word.id.lot()).filter(sweep -> below.stream().noneMatch(sweep::isInSetOf));
+        return Stream.concat(below.stream(), sweeps)
+                .filter(other ->
+                        other.precedence.revision() > seen && other.precedence.revision() < word.precedence.revision())
+                .anyMatch(other -> (other.isWithdrawal() || other.mark != word.mark) && binds.test(word, other));
+    }
+}
