@@ -64,7 +64,6 @@ public final class Admission {
     private final Inheritance inheritance;
     private final BooleanSupplier open;
     private final Ticker ticker;
-    private final Suspects suspects;
     private final EntryQueue queue;
     private boolean swamped;
 
@@ -94,8 +93,7 @@ public final class Admission {
         this.inheritance = inheritance;
         this.open = open;
         this.ticker = ticker;
-        this.suspects = new Suspects(self.host());
-        this.queue = new EntryQueue(self, replica.auction(), suspects, this::advance);
+        this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), this::advance);
     }
 
     /** How many entries wait for a batch. */
@@ -285,7 +283,6 @@ public final class Admission {
 
     private boolean admit(EntryQueue.Arrival arrival, int index) {
         Optional<Reason> refusal = allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index);
-        suspects.useful(arrival.source());
         refusal.ifPresent(arrival.seat()::refuse);
         return refusal.isEmpty();
     }

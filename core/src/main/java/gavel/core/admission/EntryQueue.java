@@ -12,7 +12,9 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Scrutiny;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -78,7 +80,7 @@ final class EntryQueue {
             jobs++;
             host.work(Host.Priority.URGENT, () -> judge(arrivals), verdicts -> {
                 jobs--;
-                verdicts.forEach(this::sort);
+                sort(verdicts);
                 onChecked.run();
             });
         }
@@ -91,7 +93,7 @@ final class EntryQueue {
     void checkForTick() {
         tickedNs = host.monotonicNs();
         if (!unchecked.isEmpty() && isShortOf(2)) {
-            judge(take(fewestInAJob())).forEach(this::sort);
+            sort(judge(take(fewestInAJob())));
         }
     }
 
@@ -179,14 +181,19 @@ final class EntryQueue {
                 .toList();
     }
 
-    private void sort(Verdict verdict) {
-        Arrival arrival = verdict.arrival();
-
-        if (verdict.flaw().isPresent()) {
-            suspects.forged(arrival.source());
-            arrival.seat().refuse(verdict.flaw().get());
-        } else {
-            checked.add(arrival.source(), arrival);
+    /** The good entries count for their senders last, so that a few forgeries among them make nobody suspect even briefly. */
+    private void sort(List<Verdict> verdicts) {
+        Map<Digest, Suspects.Source> good = new LinkedHashMap<>();
+        for (Verdict verdict : verdicts) {
+            Arrival arrival = verdict.arrival();
+            if (verdict.flaw().isPresent()) {
+                suspects.forged(arrival.source());
+                arrival.seat().refuse(verdict.flaw().get());
+            } else {
+                checked.add(arrival.source(), arrival);
+                good.putIfAbsent(arrival.leaf(), arrival.source());
+            }
         }
+        good.values().forEach(suspects::useful);
     }
 }

@@ -197,6 +197,25 @@ class AdmissionTest {
     }
 
     @Test
+    void aFewForgeriesAmongGoodEntriesDoNotCostTheRestOfABurstItsTurn() {
+        bench.send(2, bid(PENNILESS, 0, 0));
+        bench.run(5);
+        bench.send(1, Entries.concat(List.of(bids(ACCOUNT, 40), times(5, forged(bid(1))))));
+        bench.run(1);
+
+        Reply rest = bench.send(1, bids(ACCOUNT, 200));
+        bench.runWithPeers(300);
+        assertThat(rest.words()).hasSize(200).containsOnly("receipt");
+    }
+
+    @Test
+    void oneGoodEntryManyTimesOverDoesNotExcuseForgeries() {
+        bench.submit(Entries.concat(List.of(times(20, forged(bid(1))), times(40, bid(0)))));
+
+        assertThat(bench.submit(times(200, forged(bid(1)))).words()).contains("busy");
+    }
+
+    @Test
     void aForgingAccountOrConnectionIsSuspectButNobodyElseIs() {
         Suspects suspects = new Suspects(bench.host);
         for (int i = 0; i < 100; i++) {
