@@ -45,9 +45,10 @@ class Market:
         self.gavel("exchange enrol " + self.file("accounts.csv", f"account,key\n{account},{key}"))
         self.gavel("exchange credit --reference 1 " + self.file("credits.csv", f"account,amount\n{account},{funds}"))
 
-    def list(self, name, close="+2h", collateral="limit", lots=LOTS):
+    def list(self, name, close="+2h", collateral="limit", lots=LOTS, disclosure="public"):
         file = self.file("lots.csv", lots)
-        self.gavel(f"exchange list {file} --name {name} --close {close} --collateral {collateral}")
+        rules = f"--collateral {collateral} --disclosure {disclosure}"
+        self.gavel(f"exchange list {file} --name {name} --close {close} {rules}")
         return name
 
 

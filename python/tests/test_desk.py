@@ -69,21 +69,22 @@ def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
         auction.awards(timeout=0.1)
 
 
-def set_before_the_close(market, desk, seconds=5):
+def set_before_the_close(market, desk, disclosure="public", seconds=5):
     """A close that comes first on a slow machine has shown nothing, so the next is later."""
-    auction = desk.auction(market.list(f"day-{seconds}", close=f"+{seconds}s"))
+    auction = desk.auction(market.list(f"{disclosure}-{seconds}", close=f"+{seconds}s", disclosure=disclosure))
     try:
         auction.set_book([*BOOK, {"lot": "second", "amount": 90, "quantity": 5}])
         auction.set_book(pandas.DataFrame(BOOK))
     except gavel_desk.DeskError:
         if datetime.now(auction.close.tzinfo) < auction.close or seconds > 60:
             raise
-        return set_before_the_close(market, desk, 4 * seconds)
+        return set_before_the_close(market, desk, disclosure, 4 * seconds)
     return auction
 
 
-def test_awards_have_megawatts_deliveries_references_and_charges(market, desk):
-    auction = set_before_the_close(market, desk)
+@pytest.mark.parametrize("disclosure", ["public", "confidential"])
+def test_awards_have_megawatts_deliveries_references_and_charges(market, desk, disclosure):
+    auction = set_before_the_close(market, desk, disclosure)
     first, _, _ = awards = auction.awards(timeout=300)
     assert [(award.lot, award.price, award.won_mw, award.asked_mw, award.charge) for award in awards] == [
         ("first", Decimal("5.01"), 100, 121, Decimal("125.25")),

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { auctionLink } from "../src/board/links.ts";
-import type { Hex } from "../src/client/index.ts";
+import { demandCurve, type Hex } from "../src/client/index.ts";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
 import { row, see } from "./pages.ts";
@@ -31,6 +31,7 @@ const ACCOUNTS = ["hydro", "solar", "wind"];
 
 const market = new Market();
 let auction: Hex;
+let confidential: Hex;
 
 /** These columns of each row. */
 function columns(csv: string, names: string): string[] {
@@ -48,32 +49,33 @@ function columns(csv: string, names: string): string[] {
 
 const table = (...command: string[]) => market.gavel(...command, "--auction", auction, "--csv");
 
+async function hold(name: string, close: string, disclosure: string): Promise<Hex> {
+  const { client } = market;
+  const terms = ["--name", name, "--close", close, "--ties", "equal", "--disclosure", disclosure];
+  await market.gavel("exchange", "list", market.file("lots.csv", LOTS), ...terms);
+  const { id } = await client.auction(name);
+  for (const [account, lot, amountCents, megawatts] of BIDS) {
+    const bid = market.sealer(id, account).bid({ lot, amountCents, megawatts, depositCents: 10_000n });
+    assert.equal((await client.place(bid)).type, "acknowledged");
+  }
+  assert.match(await market.gavel("exchange", "withdraw-lots", name, "--border==NO<b>SE"), /Withdrew 1 lot/);
+  return id;
+}
+
 before(async () => {
   await market.gavel("cluster", "up", "--validators", "4", "--shards", "2");
   await market.enrol(ACCOUNTS, "1000");
   assert.equal(new Set(ACCOUNTS.map((account) => market.cluster.shardOf(account))).size, 2);
-  const { client } = market;
-  auction = await beforeClose("day", 30, async (name, close) => {
-    await market.gavel(
-      "exchange",
-      "list",
-      market.file("lots.csv", LOTS),
-      "--name",
-      name,
-      "--close",
-      close,
-      "--ties",
-      "equal",
-    );
-    const { id } = await client.auction(name);
-    for (const [account, lot, amountCents, megawatts] of BIDS) {
-      const bid = market.sealer(id, account).bid({ lot, amountCents, megawatts, depositCents: 10_000n });
-      assert.equal((await client.place(bid)).type, "acknowledged");
-    }
-    assert.match(await market.gavel("exchange", "withdraw-lots", name, "--border==NO<b>SE"), /Withdrew 1 lot/);
-    return id;
-  });
+  [confidential, auction] = await beforeClose(
+    "day",
+    30,
+    async (name, close): Promise<[Hex, Hex]> => [
+      await hold(`${name}-confidential`, close, "confidential"),
+      await hold(name, close, "public"),
+    ],
+  );
   await market.gavel("auction", "results", "--auction", auction, "--wait");
+  await market.gavel("auction", "results", "--auction", confidential, "--wait");
 });
 afterEach(() => market.endTest());
 after(() => market.close());
@@ -137,4 +139,55 @@ test("the board draws each border's prices and a lot's demand, and says why the 
   await see(board, "Bids at that price asked for 90 MW and got 38 MW, in equal parts for each account.");
   await see(board, "left 1 MW unsold");
   await row(board, "solar", "5.01", "50", "19", "Won").waitFor();
+});
+
+test("a confidential auction gives the exchange the same rows and charges, and passes its audit", async () => {
+  const names = "lot,account,amount,quantity,status,filled,charged";
+  for (const command of ["rows", "settlement"]) {
+    const own = await market.gavel("exchange", command, "--auction", confidential, "--csv");
+    assert.deepEqual(columns(own, names), columns(await table("exchange", command), names));
+  }
+  await market.gavel("audit", "pass", "--key", "gavel-cluster/exchange.key", "--out", "auditor.pass");
+  await market.gavel("audit", "export", confidential, "--pass", "auditor.pass", "--out", "confidential");
+  assert.match(
+    await market.gavel("audit", "confidential").catch(({ stdout }) => stdout),
+    /179\.00 charged.*(PASSED|UNCHAINED)/s,
+  );
+});
+
+test("it gives a trader its own rows, and anyone the curve that public rows would give", async () => {
+  const { client } = market;
+  const wind = market.sealer(confidential, "wind");
+  const entries = (await client.lines(wind))
+    .map(({ top }) => top)
+    .sort((a, b) => a.lot - b.lot || Number(a.megawatts) - Number(b.megawatts));
+  const rows = await client.ownRows(wind, [...entries, { slot: "00".repeat(32) }]);
+  assert.deepEqual(
+    rows.map((own) => own?.status),
+    ["lost", "won", "lot_withdrawn", "won", undefined],
+  );
+  await assert.rejects(client.rows(confidential, 0), /confidential/);
+  await assert.rejects(market.gavel("auction", "rows", "first", "--auction", confidential), /gavel auction curve/);
+
+  assert.deepEqual(await client.bulletin(confidential, 0), {
+    winners: ACCOUNTS,
+    curve: demandCurve(await client.rows(auction, 0)),
+  });
+  const curve = (id: Hex) => market.gavel("auction", "curve", "first", "--auction", id, "--json");
+  assert.equal(await curve(confidential), await curve(auction));
+});
+
+test("its board draws the curve, and names only winners", async () => {
+  const board = await market.open(market.board() + auctionLink(confidential));
+  await row(board, "first", "5.01", "161").getByRole("link").click();
+  await board.getByRole("img", { name: "Bids for 161 MW, and 100 MW on offer. 99 MW are sold at 5.01." }).waitFor();
+  await see(board, "hydro, solar, wind");
+  await row(board, "5.01", "90", "151").waitFor();
+});
+
+test("a confidential auction cannot be listed again as a public one", async () => {
+  const list = (...options: string[]) => market.gavel("exchange", "list", "lots.csv", "--name", "storm", ...options);
+  await list("--close", "+1h", "--disclosure", "confidential");
+  await market.gavel("exchange", "cancel", "storm", "--reason", "Storm");
+  await assert.rejects(list("--close", "+2h"), /was listed as confidential/);
 });

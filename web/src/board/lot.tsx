@@ -5,6 +5,7 @@ import { count, money, number, stamp } from "../ui/format.ts";
 import { Notice, Pill, ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import type { AuctionProps } from "./auction.tsx";
+import { Nameless } from "./bulletin.tsx";
 import { Curve } from "./curve.tsx";
 import { Day } from "./day.tsx";
 import { bestFirst, type Offer, offerOf, WITHDRAWN, whyItEnded } from "./explain.ts";
@@ -104,9 +105,20 @@ function Outcome({
 }) {
   const offer = useMemo(() => offerOf(listing, lot.path.index), [listing, lot]);
   const { result } = lot;
-  const { value: rows, error } = useProved(`${lot.summary.auction} ${result.lot}`, true, () => validator.rows(lot));
+  const confidential = listing.rules?.disclosure === "confidential";
+  const key = `${lot.summary.auction} ${result.lot}`;
+  const { value: rows, error } = useProved(key, !confidential, () => validator.rows(lot));
+  const { value: bulletin, error: bulletinError } = useProved(key, confidential, () => validator.bulletin(lot));
   // The page renders at every pulse, and thousands of dots need not.
-  const revealed = useMemo(() => rows && <Revealed result={result} offer={offer} rows={rows} />, [result, offer, rows]);
+  const revealed = useMemo(
+    () =>
+      bulletin ? (
+        <Nameless result={result} offeredMw={offer.mw} bulletin={bulletin} />
+      ) : (
+        rows && <Revealed result={result} offer={offer} rows={rows} />
+      ),
+    [result, offer, rows, bulletin],
+  );
   return (
     <>
       <section class="card" aria-label="Outcome">
@@ -121,7 +133,7 @@ function Outcome({
           ))}
         </ul>
       </section>
-      <Trouble error={error} />
+      <Trouble error={error ?? bulletinError} />
       {revealed}
     </>
   );

@@ -1,4 +1,5 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Bulletin } from "./bulletin.ts";
 import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
@@ -229,12 +230,43 @@ export class Client {
     return this.until(auction, (validator) => validator.result(auction, POLL_MS));
   }
 
-  /** The same for the revealed set of the lot at this position. */
+  /** The same for the revealed set of the lot at this position. It throws if the auction is confidential. */
   rows(auction: Hex, lot: number): Promise<RevealedRow[]> {
     return this.until(auction, async (validator) => {
       const proved = await validator.lot(auction, lot, POLL_MS);
       return proved && validator.rows(proved);
     });
+  }
+
+  /** The same for the winners and the curve of a confidential auction's lot. */
+  bulletin(auction: Hex, lot: number): Promise<Bulletin> {
+    return this.until(auction, async (validator) => {
+      const proved = await validator.lot(auction, lot, POLL_MS);
+      return proved && validator.bulletin(proved);
+    });
+  }
+
+  /** The same for the rows of the sealer's own entries, in any auction. One has none if 2q - n validators say so. */
+  async ownRows(sealer: Sealer, entries: Pick<Entry, "slot">[]): Promise<(RevealedRow | undefined)[]> {
+    const { auction, shard } = sealer;
+    const { summary } = await this.until(auction, (validator) => validator.lot(auction, 0, POLL_MS));
+    await this.time.read();
+    const rows = [];
+    for (let from = 0; from < entries.length; from += REQUEST_ENTRIES) {
+      const slots = entries.slice(from, from + REQUEST_ENTRIES).map(({ slot }) => slot);
+      const claims = new Map<Validator, string>();
+      const run = await this.until(auction, async (validator) => {
+        const found = await validator.rowsOf(summary, shard, slots, sealer.pass(this.time.guessMs()));
+        if (!found?.includes(undefined)) {
+          return found;
+        }
+        const claim = found.map(Boolean).join();
+        const alike = [...claims.set(validator, claim).values()].filter((other) => other === claim);
+        return alike.length >= this.cluster.overlap ? found : undefined;
+      });
+      rows.push(...run);
+    }
+    return rows;
   }
 
   private async until<T>(auction: Hex, ask: (validator: Validator) => Promise<T | undefined>): Promise<T> {

@@ -26,9 +26,13 @@ export function merkleRoot(leaves: Hex[]): Hex {
   return hash("root", int.encode(leaves.length), level[0] ?? ZERO_DIGEST);
 }
 
-export function leadsTo({ index, count, siblings }: Path, leaf: Hex, root: Hex | undefined): boolean {
+export const leadsTo = (path: Path, leaf: Hex | undefined, root: Hex | undefined): boolean =>
+  leaf !== undefined && root !== undefined && rootOf(path, leaf) === root;
+
+/** Nothing if the path has the wrong length. */
+export function rootOf({ index, count, siblings }: Path, leaf: Hex): Hex | undefined {
   if (index < 0 || index >= count) {
-    return false;
+    return undefined;
   }
   let node = leaf;
   let used = 0;
@@ -36,10 +40,10 @@ export function leadsTo({ index, count, siblings }: Path, leaf: Hex, root: Hex |
     if ((at ^ 1) <= last) {
       const sibling = siblings[used++];
       if (sibling === undefined) {
-        return false;
+        return undefined;
       }
       node = at % 2 === 0 ? hash("node", node, sibling) : hash("node", sibling, node);
     }
   }
-  return used === siblings.length && hash("root", int.encode(count), node) === root;
+  return used === siblings.length ? hash("root", int.encode(count), node) : undefined;
 }

@@ -1,3 +1,4 @@
+export { type Bulletin, verifyBulletin } from "./bulletin.ts";
 export { Client, type OwnEntry, type OwnLine } from "./client.ts";
 export type { Clock } from "./clock.ts";
 export { Cluster, type Member } from "./cluster.ts";

@@ -69,13 +69,13 @@ class Connection {
 
   constructor(private readonly open: () => Promise<ClientHttp2Session>) {}
 
-  async request(path: string, body?: Uint8Array): ReturnType<Transport> {
+  async request(path: string, body?: Uint8Array, authorization?: string): ReturnType<Transport> {
     const session = await this.live();
     const signal = AbortSignal.timeout(TIMEOUT_MS);
     this.requests++;
     session.ref();
     try {
-      const headers = { ":method": body ? "POST" : "GET", ":path": path, accept: WIRE_TYPE };
+      const headers = { ":method": body ? "POST" : "GET", ":path": path, accept: WIRE_TYPE, authorization };
       const stream = session.request(headers, { signal, endStream: false });
       let status = 0;
       stream.on("response", (reply) => {
@@ -113,8 +113,8 @@ class Connection {
 /** Requests to one process share an HTTP/2 connection. */
 export function pinned(member: Member): Transport {
   const connections: Connection[] = [];
-  return (shard, path, body) => {
+  return (shard, ...request) => {
     connections[shard] ??= new Connection(() => open(member, shard));
-    return connections[shard].request(path, body);
+    return connections[shard].request(...request);
   };
 }

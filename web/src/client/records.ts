@@ -164,7 +164,7 @@ export type CertifiedResult = Value<typeof CertifiedResult>;
 export const ProvedLot = record({ summary: Summary, certificate: Certificate, result: LotResult, path: Path });
 export type ProvedLot = Value<typeof ProvedLot>;
 
-const Row = record({
+export const Row = record({
   slot: Digest,
   account: text,
   deposit: money,
@@ -186,7 +186,17 @@ const Row = record({
 });
 export type Row = Value<typeof Row>;
 
-export const Page = record({ shard: int, lot: int, number: int, lotRows: int, rows: list(Row) });
+export const Page = record({
+  shard: int,
+  lot: int,
+  number: int,
+  lotRows: int,
+  bulletin: added(record({ pages: int, bytes })),
+  rows: list(Row),
+});
+
+/** What the pieces on a bulletin's pages hold together. */
+export const PackedBulletin = record({ winners: list(text), curve: bytes });
 
 /** What became of a row, on a divisible lot or under a credit limit. */
 export const Verdict = record({
@@ -210,7 +220,19 @@ export const Verdict = record({
 });
 export type Verdict = Value<typeof Verdict>;
 
-export const ProvedPage = record({ page: Page, amounts: bytes, verdicts: added(bytes), path: Path });
+export const ProvedPage = record({
+  page: Page,
+  salt: added(record({ secret: Digest, place: optional(Path) })),
+  amounts: bytes,
+  verdicts: added(bytes),
+  path: Path,
+});
 export type ProvedPage = Value<typeof ProvedPage>;
+
+export const Fates = record({
+  fates: list(
+    union({ included: record({ lot: ProvedLot, page: ProvedPage }), excluded: record({}), unknown: record({}) }),
+  ),
+});
 
 export const Pages = record({ pages: list(ProvedPage), next: optional(record({ lot: int, page: int })) });

@@ -245,6 +245,12 @@ export class Sealer {
     return hash("further-line", this.#seed, first, ...words, ...quantity).slice(0, 32);
   }
 
+  /** An `Authorization` header that shows, for 5 minutes around this time, that a reader is the account. */
+  pass(timeMs: number): string {
+    const time = long.encode(BigInt(Math.round(timeMs)) * 1_000_000n);
+    return `Gavel ${this.key}${bytesToHex(concatBytes(time, this.signature(hash("pass", this.cluster.id, time))))}`;
+  }
+
   /** A signed question about the account's entries. */
   question(body: QuestionBody): Uint8Array {
     const signed = hash("entry-question", this.cluster.id, this.auction, int.encode(body.validator));

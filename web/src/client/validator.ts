@@ -1,21 +1,23 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { type Bulletin, verifyBulletin } from "./bulletin.ts";
 import type { Cluster } from "./cluster.ts";
 import { type Codec, check, decode, type Hex } from "./codec.ts";
 import type { Entry } from "./entry.ts";
 import { noteReceipt } from "./links.ts";
-import type { LotResult, ProvedPage, Rank, Reason, Receipt } from "./records.ts";
+import type { LotResult, ProvedPage, Rank, Reason, Receipt, Summary } from "./records.ts";
 import {
   Answers,
   AuctionInfo,
   Auctions,
   CertifiedResult,
+  Fates,
   Listing,
   OwnEntries,
   Pages,
   ProvedLot,
   Status,
 } from "./records.ts";
-import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
+import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRow, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
 /** Longer than a validator holds any request. */
@@ -30,6 +32,7 @@ export type Transport = (
   shard: number,
   path: string,
   body?: Uint8Array,
+  authorization?: string,
 ) => Promise<{ status: number; body: Uint8Array }>;
 
 /** What a transport throws if it is sure that no byte of the request left. */
@@ -146,29 +149,48 @@ export class Validator {
 
   /** Nothing until it has stored the rows of every shard, a moment after the result. */
   async rows(lot: ProvedLot): Promise<RevealedRow[] | undefined> {
-    const shards = await Promise.all(lot.summary.revealed.map((_, shard) => this.pages(lot, shard, 0)));
+    const route = `rows?lot=${lot.path.index}&lastLot=${lot.path.index}&`;
+    const shards = await Promise.all(lot.summary.revealed.map((_, shard) => this.pages(lot, shard, route)));
     return shards.every((pages) => pages !== undefined) ? verifyRows(lot, shards.flat()) : undefined;
   }
 
-  private async pages(lot: ProvedLot, shard: number, from: number): Promise<ProvedPage[] | undefined> {
-    const query = `lot=${lot.path.index}&lastLot=${lot.path.index}&page=${from}`;
-    const run = await this.poll(Pages, shard, `/v1/auctions/${lot.summary.auction}/rows?${query}`);
+  /** The same for a confidential auction's lot. */
+  async bulletin(lot: ProvedLot): Promise<Bulletin | undefined> {
+    const pages = await this.pages(lot, 0, `lots/${lot.path.index}/bulletin?`);
+    return pages && verifyBulletin(lot, pages);
+  }
+
+  /** The rows of these slots of one shard, or nothing until it has the rows. That a slot has no row is only its word. */
+  async rowsOf(summary: Summary, shard: number, slots: Hex[], pass: string) {
+    const path = `/v1/auctions/${summary.auction}/fates?shard=${shard}`;
+    const { fates } = await this.ask(Fates, shard, path, hexToBytes(slots.join("")), pass);
+    check(fates.length === slots.length, "each slot needs one fate");
+    return fates.some(({ type }) => type === "unknown")
+      ? undefined
+      : fates.map((fate, at) =>
+          fate.type === "included" ? verifyRow(summary, slots[at] as Hex, fate.lot, fate.page) : undefined,
+        );
+  }
+
+  /** A bulletin never has more pages than its lot's rows would fill. */
+  private async pages(lot: ProvedLot, shard: number, route: string, from = 0): Promise<ProvedPage[] | undefined> {
+    const run = await this.poll(Pages, shard, `/v1/auctions/${lot.summary.auction}/${route}page=${from}`);
     if (run?.next === undefined) {
       return run?.pages;
     }
     check(run.next.page > from && run.next.page * ROWS_PER_PAGE < lot.result.rows, "the lot has no such page");
-    const rest = await this.pages(lot, shard, run.next.page);
+    const rest = await this.pages(lot, shard, route, run.next.page);
     return rest && run.pages.concat(rest);
   }
 
-  private async ask<T>(codec: Codec<T>, shard: number, path: string, body?: Uint8Array): Promise<T> {
-    const value = await this.poll(codec, shard, path, body);
+  private async ask<T>(codec: Codec<T>, ...request: Parameters<Transport>): Promise<T> {
+    const value = await this.poll(codec, ...request);
     check(value !== undefined, "the reply is empty");
     return value;
   }
 
-  private async poll<T>(codec: Codec<T>, shard: number, path: string, body?: Uint8Array): Promise<T | undefined> {
-    const reply = await this.transport(shard, path, body);
+  private async poll<T>(codec: Codec<T>, ...request: Parameters<Transport>): Promise<T | undefined> {
+    const reply = await this.transport(...request);
     if (reply.status === NOT_YET) {
       return undefined;
     }

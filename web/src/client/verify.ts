@@ -1,10 +1,10 @@
 /** Each function returns what a proof shows, or throws `Invalid`. */
 import type { Cluster } from "./cluster.ts";
-import { check, decode, type Hex, long } from "./codec.ts";
+import { check, decode, type Hex, int, long } from "./codec.ts";
 import type { Entry } from "./entry.ts";
-import { hash, leadsTo, merkleRoot } from "./hash.ts";
-import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt, Row } from "./records.ts";
-import { BatchHeader, LotResult, Page, Summary, Verdict } from "./records.ts";
+import { hash, leadsTo, merkleRoot, rootOf } from "./hash.ts";
+import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt } from "./records.ts";
+import { BatchHeader, LotResult, Page, Row, Summary, Verdict } from "./records.ts";
 
 const AMOUNT_BYTES = 8;
 const VERDICT_BYTES = 9;
@@ -52,6 +52,8 @@ export function verifyReceipt(
 
 const lotLeaf = (lot: LotResult) => hash("lot-result", LotResult.encode(lot));
 
+const isUnder = ({ path, result }: ProvedLot, summary: Summary) => leadsTo(path, lotLeaf(result), summary.lots);
+
 function verifySummary(cluster: Cluster, auction: Hex, summary: Summary, certificate: Certificate): void {
   check(summary.auction === auction, "the result is another auction's");
   check(cluster.certifies(0, hash("result", Summary.encode(summary)), certificate), "no quorum signed the result");
@@ -64,9 +66,8 @@ export function verifyResult(cluster: Cluster, auction: Hex, { result, certifica
 }
 
 export function verifyLot(cluster: Cluster, auction: Hex, lot: number, proved: ProvedLot): ProvedLot {
-  const { summary, certificate, result, path } = proved;
-  check(path.index === lot && leadsTo(path, lotLeaf(result), summary.lots), "this is not that lot's result");
-  verifySummary(cluster, auction, summary, certificate);
+  check(proved.path.index === lot && isUnder(proved, proved.summary), "this is not that lot's result");
+  verifySummary(cluster, auction, proved.summary, proved.certificate);
   return proved;
 }
 
@@ -84,16 +85,35 @@ function statusOf(row: Row, amount: bigint | undefined): RowStatus {
   return "lost";
 }
 
-function verifyPage(lot: ProvedLot, { page, amounts, verdicts, path }: ProvedPage): RevealedRow[] {
+/** Of a public page, or of the page that an extract is from. A whole confidential page, which only the exchange gets, has none here. */
+export function pageLeaf({ page, salt, amounts, verdicts = Uint8Array.of() }: ProvedPage): Hex | undefined {
+  if (!salt) {
+    return hash("page", hash("page-rows", Page.encode(page)), amounts, verdicts);
+  }
+  const [row, ...others] = page.rows;
+  return row && others.length === 0 && salt.place
+    ? rootOf(salt.place, hash("salted-row", salt.secret, int.encode(page.lot), Row.encode(row), amounts, verdicts))
+    : undefined;
+}
+
+/** A slot's row, given a verified summary. That of a commit is its set's first. */
+export function verifyRow(summary: Summary, slot: Hex, lot: ProvedLot, page: ProvedPage): RevealedRow {
+  check(isUnder(lot, summary), "the lot is not part of the result");
+  const row = verifyPage({ ...lot, summary }, page).find((each) => each.slot === slot || each.set?.commit === slot);
+  check(row !== undefined, "the proof is of another slot");
+  return row;
+}
+
+function verifyPage(lot: ProvedLot, proved: ProvedPage): RevealedRow[] {
+  const { page, amounts, verdicts, path } = proved;
   const rows = page.rows.length;
   // The leaf hashes the two end to end, so their lengths are what tells them apart.
   check(
     amounts.length === AMOUNT_BYTES * rows && (verdicts === undefined || verdicts.length === VERDICT_BYTES * rows),
     "a page needs one amount for each row",
   );
-  const leaf = hash("page", hash("page-rows", Page.encode(page)), amounts, verdicts ?? Uint8Array.of());
   check(
-    page.lot === lot.path.index && leadsTo(path, leaf, lot.summary.revealed[page.shard]),
+    page.lot === lot.path.index && leadsTo(path, pageLeaf(proved), lot.summary.revealed[page.shard]),
     "a page of bids is not part of this lot's result",
   );
   return page.rows.map((row, at) => {
@@ -135,9 +155,14 @@ export function demandCurve(rows: RevealedRow[]): DemandStep[] {
       byPrice.set(amount, (byPrice.get(amount) ?? 0) + megawatts.quantity);
     }
   }
+  return steps([...byPrice]);
+}
+
+/** From the MW at each price. */
+export function steps(byPrice: [bigint, number][]): DemandStep[] {
   let totalMw = 0;
-  return [...byPrice]
-    .sort(([a], [b]) => Number(b - a))
+  return byPrice
+    .toSorted(([a], [b]) => Number(b - a))
     .map(([price, mw]) => {
       totalMw += mw;
       return { price, mw, totalMw };

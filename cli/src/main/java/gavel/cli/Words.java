@@ -38,11 +38,12 @@ public final class Words {
         if (offeredMw == 0 && rules.equals(MarketRules.DEFAULT)) {
             return Optional.empty();
         }
-        return Optional.of("%sTies: %s. Collateral: %s."
+        return Optional.of("%sTies: %s. Collateral: %s.%s"
                 .formatted(
                         offeredMw == 0 ? "" : "It lists " + offeredMw + " MW, at prices for each MWh. ",
                         rules.ties().name().toLowerCase(Locale.ROOT),
-                        rules.collateral().name().toLowerCase(Locale.ROOT)));
+                        rules.collateral().name().toLowerCase(Locale.ROOT),
+                        listing.isConfidential() ? " Its rows are confidential." : ""));
     }
 
     /** To the second, in this machine's zone, with its offset. */

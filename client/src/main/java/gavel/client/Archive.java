@@ -2,6 +2,7 @@ package gavel.client;
 
 import gavel.client.net.Call;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
@@ -40,15 +41,16 @@ public final class Archive {
         return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class)).agreed();
     }
 
-    public CompletableFuture<CertifiedCheckpoint> checkpoint(long height) {
+    /** {@code pass} is the exchange's, here and in every other method. */
+    public CompletableFuture<CertifiedCheckpoint> checkpoint(long height, Pass pass) {
         return fetch(
                 0,
-                Call.get(Urls.checkpoint(height)),
+                Call.get(Urls.checkpoint(height)).authorized(pass.header()),
                 CertifiedCheckpoint.class,
                 found -> found.checkpoint().height() == height && found.verify(cluster));
     }
 
-    /** One page of a verified checkpoint's snapshot. {@code pass} is the exchange's. */
+    /** One page of a verified checkpoint's snapshot. */
     public CompletableFuture<byte[]> page(Checkpoint checkpoint, int page, Pass pass) {
         Call call = Call.get(Urls.snapshotPage(checkpoint.height(), page)).authorized(pass.header());
         return Futures.map(
@@ -56,7 +58,7 @@ public final class Archive {
                 Replies.SnapshotPage::bytes);
     }
 
-    /** One or more blocks from a height on. {@code pass} is the exchange's. */
+    /** One or more blocks from a height on. */
     public CompletableFuture<List<Block>> blocks(long from, long to, Pass pass) {
         Call call = Call.get(Urls.BLOCKS + "?from=" + from + "&to=" + to).authorized(pass.header());
         return Futures.map(
@@ -64,8 +66,9 @@ public final class Archive {
     }
 
     /** The batch with this number and header digest, and some of those below it, highest first. */
-    public CompletableFuture<List<StoredBatch>> batches(Digest auction, int shard, BatchId top) {
-        Call call = Call.get(Urls.batches(auction, top.lane()) + "&number=" + top.number() + "&digest=" + top.digest());
+    public CompletableFuture<List<StoredBatch>> batches(Digest auction, int shard, BatchId top, Pass pass) {
+        Call call = Call.get(Urls.batches(auction, top.lane()) + "&number=" + top.number() + "&digest=" + top.digest())
+                .authorized(pass.header());
         return Futures.map(
                 fetch(shard, call, Replies.Batches.class, run -> descend(run.batches(), top.digest())),
                 Replies.Batches::batches);
@@ -73,17 +76,19 @@ public final class Archive {
 
     /** The opening of a chunk whose ciphertexts the caller has. */
     public CompletableFuture<OpenedChunk> opening(
-            Digest auction, int shard, ChunkId id, Predicate<OpenedChunk> isTrue) {
+            Digest auction, int shard, ChunkId id, Pass pass, Predicate<OpenedChunk> isTrue) {
         return fetch(
                 shard,
-                Call.get(Urls.opening(auction, id)),
+                Call.get(Urls.opening(auction, id)).authorized(pass.header()),
                 OpenedChunk.class,
                 found -> found.id().equals(id) && isTrue.test(found));
     }
 
-    /** Gives {@code sink} all of one shard's pages in order, a run at a time. */
-    public CompletableFuture<Void> pages(Summary trusted, int shard, int lots, Consumer<List<ProvedPage>> sink) {
-        return new Revealed(client, trusted).pages(shard, 0, lots - 1, sink);
+    /** Gives {@code sink} all of one shard's pages in order, bulletins included, a run at a time. */
+    public CompletableFuture<Void> pages(
+            Summary trusted, int shard, Listing listing, Pass pass, Consumer<List<ProvedPage>> sink) {
+        int lots = listing.lots().size() * (shard == 0 && listing.isConfidential() ? 2 : 1);
+        return new Revealed(client, trusted, new Credential.Given(pass)).pages(shard, 0, lots - 1, sink);
     }
 
     private boolean follow(List<Block> blocks, long from, long to) {

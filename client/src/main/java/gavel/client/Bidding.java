@@ -4,6 +4,7 @@ import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Parcel;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
@@ -136,12 +137,20 @@ public final class Bidding {
 
     /** The final word on each entry, Revealed or Excluded, given a verified result's summary. */
     public CompletableFuture<List<Fate>> fates(Summary trusted, Entries entries) {
-        return new Revealed(client, trusted)
-                .fates(
-                        shard,
-                        IntStream.range(0, entries.count())
-                                .mapToObj(i -> entries.slot(auction, shard, i))
-                                .toList());
+        return fates(new Revealed(client, trusted, Credential.NONE), entries);
+    }
+
+    /** The same for one account's entries, with its key, which a confidential auction asks for. */
+    public CompletableFuture<List<Fate>> fates(Summary trusted, Entries entries, SigningKey key) {
+        return fates(new Revealed(client, trusted, new Credential.Key(key)), entries);
+    }
+
+    private CompletableFuture<List<Fate>> fates(Revealed revealed, Entries entries) {
+        return revealed.fates(
+                shard,
+                IntStream.range(0, entries.count())
+                        .mapToObj(i -> entries.slot(auction, shard, i))
+                        .toList());
     }
 
     /** One request to one validator, with no retry. The answers are that validator's word, unverified. */

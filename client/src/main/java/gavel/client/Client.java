@@ -34,7 +34,7 @@ public final class Client implements AutoCloseable {
         this.network = network;
         this.loop = loop;
         this.connections = connections;
-        this.reader = new Reader(this);
+        this.reader = new Reader(this, Credential.NONE);
         this.clock = new ClusterClock(this);
     }
 

@@ -18,6 +18,7 @@ import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
+import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
@@ -54,13 +55,20 @@ public final class Reader {
     private final Client client;
     private final Cluster cluster;
     private final Funds funds;
+    private final Credential credential;
     /** Open auctions that matched their listings, which are too large to fetch at every poll. */
     private final Set<AuctionInfo> matched = ConcurrentHashMap.newKeySet();
 
-    Reader(Client client) {
+    Reader(Client client, Credential credential) {
+        this.credential = credential;
         this.client = client;
         this.cluster = client.cluster();
         this.funds = new Funds(client);
+    }
+
+    /** A reader of confidential auctions too: of an account's own {@link #fates} with its key, and of all rows and shares with the exchange's. */
+    public Reader as(SigningKey key) {
+        return new Reader(client, new Credential.Key(key));
     }
 
     /** One process's own word, unverified. */
@@ -262,12 +270,23 @@ public final class Reader {
 
     /** One lot's whole revealed set, in rank order. */
     public CompletableFuture<List<RevealedRow>> rows(ProvedLot lot) {
-        return new Revealed(client, lot.summary()).ofLot(lot);
+        return new Revealed(client, lot.summary(), credential).ofLot(lot);
     }
 
-    /** A run of one shard's pages of that set, with their proofs. */
+    /** What anyone may know of the bids on a confidential auction's lot. {@link Bulletin#of} gives the same from public rows. */
+    public CompletableFuture<Bulletin> bulletin(ProvedLot lot) {
+        return new Revealed(client, lot.summary(), credential).bulletin(lot);
+    }
+
+    /** A run of that bulletin's pages, with their proofs. */
+    public CompletableFuture<Replies.Pages> bulletinPages(ProvedLot lot, int firstPage) {
+        return new Revealed(client, lot.summary(), credential).bulletinPages(lot, firstPage);
+    }
+
+    /** A run of one shard's pages of a lot's revealed set, with their proofs. */
     public CompletableFuture<Replies.Pages> pages(ProvedLot lot, int shard, int firstPage) {
-        return new Revealed(client, lot.summary()).pages(shard, new Replies.Place(lot.lot(), firstPage), lot.lot());
+        return new Revealed(client, lot.summary(), credential)
+                .pages(shard, new Replies.Place(lot.lot(), firstPage), lot.lot());
     }
 
     /**
@@ -276,7 +295,7 @@ public final class Reader {
      */
     public CompletableFuture<Void> rows(CertifiedResult result, int shard, Consumer<List<RevealedRow>> sink) {
         List<LotResult> lots = result.result().lots();
-        Revealed revealed = new Revealed(client, result.result().summary());
+        Revealed revealed = new Revealed(client, result.result().summary(), credential);
         int step = Math.ceilDiv(lots.size(), ROW_STREAMS);
         return CompletableFuture.allOf(IntStream.iterate(0, lot -> lot < lots.size(), lot -> lot + step)
                 .mapToObj(lot -> revealed.rows(shard, lot, Math.min(lot + step, lots.size()) - 1, lots::get, sink))
@@ -288,7 +307,11 @@ public final class Reader {
      * quorum's.
      */
     public CompletableFuture<LotShares> shares(int validator, int shard, Digest auction, int lot, int page) {
-        return client.call(validator, shard, Call.get(Urls.shares(auction, lot) + "?page=" + page))
+        return credential
+                .show(
+                        client,
+                        Call.get(Urls.shares(auction, lot) + "?page=" + page),
+                        call -> client.call(validator, shard, call))
                 .thenApplyAsync(reply -> {
                     LotShares shares = reply.as(LotShares.class);
                     LotShares.Sealed sealed = shares.sealed();
@@ -305,7 +328,7 @@ public final class Reader {
      * calls a slot excluded only once every shard has. {@link Bidding#fates} needs only the entries' own.
      */
     public CompletableFuture<List<Fate>> fates(Summary trusted, int shard, List<Digest> slots) {
-        return new Revealed(client, trusted).fatesAnywhere(shard, slots);
+        return new Revealed(client, trusted, credential).fatesAnywhere(shard, slots);
     }
 
     /**

@@ -5,6 +5,7 @@ import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
+import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedLot;
@@ -28,7 +29,24 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Reads the revealed set under a verified summary. The pages themselves prove that none is missing. */
-record Revealed(Client client, Summary trusted) {
+record Revealed(Client client, Summary trusted, Credential credential) {
+
+    CompletableFuture<Bulletin> bulletin(ProvedLot lot) {
+        List<ProvedPage> pages = new ArrayList<>();
+        return Futures.map(
+                Paging.each(
+                        0,
+                        page -> bulletinPages(lot, page),
+                        reply -> pages.addAll(reply.pages()),
+                        reply -> reply.next().map(Replies.Place::page)),
+                _ -> Bulletin.read(lot.result(), pages));
+    }
+
+    CompletableFuture<Replies.Pages> bulletinPages(ProvedLot lot, int firstPage) {
+        Call call = Call.get(Urls.bulletin(trusted.auction(), lot.lot()) + "?page=" + firstPage);
+        return pages(call, 0, new Replies.Place(Bulletin.pagesLot(lot), firstPage), Bulletin.pagesLot(lot));
+    }
+
     CompletableFuture<List<RevealedRow>> ofLot(ProvedLot lot) {
         List<RevealedRow> rows = Collections.synchronizedList(new ArrayList<>());
         List<CompletableFuture<Void>> shards = IntStream.range(
@@ -81,14 +99,16 @@ record Revealed(Client client, Summary trusted) {
     /** One validator's proofs settle the slots that are in. Only the others need agreement. */
     private CompletableFuture<List<Fate>> someFates(int shard, List<Digest> slots) {
         return Futures.then(
-                fatesInquiry(shard, slots).proven(),
+                askFates(shard, slots, Inquiry::proven),
                 first -> askAgainIfExcluded(
                         slots,
                         first,
                         doubted -> Futures.map(
-                                fatesInquiry(shard, doubted)
-                                        .agreed(fates ->
-                                                fates.stream().map(Fate::rank).toList()),
+                                askFates(
+                                        shard,
+                                        doubted,
+                                        inquiry -> inquiry.agreed(fates ->
+                                                fates.stream().map(Fate::rank).toList())),
                                 List::getFirst)));
     }
 
@@ -109,9 +129,14 @@ record Revealed(Client client, Summary trusted) {
         });
     }
 
-    private Inquiry<List<Fate>> fatesInquiry(int shard, List<Digest> slots) {
+    private <T> CompletableFuture<T> askFates(
+            int shard, List<Digest> slots, Function<Inquiry<List<Fate>>, CompletableFuture<T>> settle) {
         Call call = Call.post(Urls.fates(trusted.auction()) + "?shard=" + shard, Wire.concat(slots.toArray()));
-        return new Inquiry<>(client, shard, call, reply -> readFates(slots, reply)).patiently();
+        return credential.show(
+                client,
+                call,
+                shown -> settle.apply(
+                        new Inquiry<>(client, shard, shown, reply -> readFates(slots, reply)).patiently()));
     }
 
     private List<Fate> readFates(List<Digest> slots, Reply reply) {
@@ -137,7 +162,11 @@ record Revealed(Client client, Summary trusted) {
     CompletableFuture<Replies.Pages> pages(int shard, Replies.Place from, int lastLot) {
         String url = "%s?lot=%d&page=%d&lastLot=%d"
                 .formatted(Urls.rows(trusted.auction()), from.lot(), from.page(), lastLot);
-        return new Inquiry<>(client, shard, Call.get(url), reply -> {
+        return credential.show(client, Call.get(url), call -> pages(call, shard, from, lastLot));
+    }
+
+    private CompletableFuture<Replies.Pages> pages(Call call, int shard, Replies.Place from, int lastLot) {
+        return new Inquiry<>(client, shard, call, reply -> {
                     Replies.Pages run = reply.as(Replies.Pages.class);
                     Optional<Replies.Place> expected = Optional.of(from);
                     for (ProvedPage proved : run.pages()) {

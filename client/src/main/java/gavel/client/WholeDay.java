@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -27,11 +29,14 @@ public final class WholeDay {
     private final Result result;
     private final Revealed revealed;
 
-    /** Waits for the result. Throws {@link ClusterException}. */
-    public WholeDay(Client client, Digest auction) {
+    /** Waits for the result. It takes the exchange's key only if the auction is confidential. Throws {@link ClusterException}. */
+    public WholeDay(Client client, Digest auction, Supplier<SigningKey> exchange) {
         this.listing = Futures.await(client.reader().listing(auction));
         this.result = Futures.await(client.reader().result(auction)).result();
-        this.revealed = new Revealed(client, result.summary());
+        this.revealed = new Revealed(
+                client,
+                result.summary(),
+                listing.isConfidential() ? new Credential.Key(exchange.get()) : Credential.NONE);
     }
 
     public Listing listing() {

@@ -1,6 +1,7 @@
 package gavel.protocol;
 
 import gavel.protocol.market.Delivery;
+import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
 import gavel.wire.Added;
@@ -103,6 +104,10 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
 
     public Listing(String name, long closeNs, List<Lot> lots) {
         this(name, closeNs, MarketRules.DEFAULT, lots);
+    }
+
+    public boolean isConfidential() {
+        return market().disclosure() == Disclosure.CONFIDENTIAL;
     }
 
     public MarketRules market() {

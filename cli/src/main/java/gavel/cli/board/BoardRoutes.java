@@ -51,6 +51,7 @@ final class BoardRoutes {
         serve(router, AUCTION + "/listing", http -> reader.listing(auction(http)));
         serve(router, AUCTION + "/result", http -> polled(http, reader.result(auction(http))));
         serve(router, AUCTION + "/lots/:lot", http -> polled(http, reader.lot(auction(http), number(http, "lot"))));
+        serve(router, AUCTION + "/lots/:lot/bulletin", this::bulletin);
         for (String shard : new String[] {"", SHARD}) {
             serve(router, shard + Urls.STATUS, http -> Survey.of(client, number(http, "shard")));
             serve(router, shard + AUCTION + "/rows", this::rows);
@@ -62,6 +63,12 @@ final class BoardRoutes {
         int page = number(http, "page");
         return longest(reader.lot(auction(http), number(http, "lot")))
                 .thenCompose(lot -> longest(reader.pages(lot, shard, page)));
+    }
+
+    private CompletableFuture<Replies.Pages> bulletin(RoutingContext http) {
+        int page = number(http, "page");
+        return longest(reader.lot(auction(http), number(http, "lot")))
+                .thenCompose(lot -> longest(reader.bulletinPages(lot, page)));
     }
 
     private static void serve(Router router, String path, Function<RoutingContext, CompletableFuture<?>> read) {

@@ -13,7 +13,9 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Ties;
 import gavel.wire.Digest;
@@ -72,6 +74,13 @@ final class AuctionOrders {
                 description = "What covers a bid: its deposit (the default), or the account's funds as a limit.")
         private Optional<Collateral> collateral = Optional.empty();
 
+        @Option(
+                names = "--disclosure",
+                paramLabel = "KIND",
+                description =
+                        "Who reads a bid after the close: public (the default) for anyone, or confidential for its owner, the exchange and auditors.")
+        private Optional<Disclosure> disclosure = Optional.empty();
+
         /** The rules where the options say nothing. */
         abstract MarketRules usualRules(Client client, String name);
 
@@ -108,6 +117,22 @@ final class AuctionOrders {
                                     + ". But it has ended just now, perhaps by an earlier attempt: see 'gavel auction list'");
         }
 
+        /** Traders' programs carry their bids from a cancelled listing into the next one of its name. */
+        private void requireNoWiderDisclosure(Client client, Listing listing) {
+            boolean wider = !listing.isConfidential()
+                    && Futures.await(client.reader().auctions()).reversed().stream()
+                            .filter(auction -> auction.name().equals(name))
+                            .limit(1)
+                            .anyMatch(latest -> latest.stage() != Stage.SETTLED
+                                    && Futures.await(client.reader().listing(latest.id()))
+                                            .isConfidential());
+            if (wider) {
+                throw new IllegalArgumentException(
+                        name
+                                + " was listed as confidential, and its bids would be carried over and published. Keep --disclosure confidential, or choose another name");
+            }
+        }
+
         @Override
         protected final Exit run(Client client) {
             List<Imports.Offered> lots = rows(Imports.LOTS, file);
@@ -119,7 +144,9 @@ final class AuctionOrders {
                     name,
                     Times.toNs(closeAt),
                     new MarketRules(
-                            ties.orElse(usual.ties()), collateral.orElse(usual.collateral()), usual.disclosure()),
+                            ties.orElse(usual.ties()),
+                            collateral.orElse(usual.collateral()),
+                            disclosure.orElse(usual.disclosure())),
                     lots.stream().map(Imports.Offered::lot).toList());
             if (!closeAt.isAfter(now)) {
                 throw refusal(
@@ -128,6 +155,7 @@ final class AuctionOrders {
                                 .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
+            requireNoWiderDisclosure(client, listing);
             makeWay(client, listing);
             // Beside the file, since whoever can read there has the reserves anyway.
             Path salts = file.resolveSibling(".gavel-salts");

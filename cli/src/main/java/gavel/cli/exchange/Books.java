@@ -1,7 +1,6 @@
 package gavel.cli.exchange;
 
 import gavel.cli.AuctionOption;
-import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
@@ -141,9 +140,9 @@ final class Books {
 
     @Command(
             name = "settlement",
-            description = "Show or export what each winner was charged.",
+            description = "Show or export what each winner was charged. Only a confidential auction needs the key.",
             footer = "  gavel exchange settlement --auction 2027-03-01 --out settlement.csv")
-    static final class Settlement extends ClusterAction {
+    static final class Settlement extends ExchangeAction {
         record Charge(String account, int lots, Money charged) {
             Charge plus(Charge other) {
                 return new Charge(account, lots + other.lots, charged.plus(other.charged));
@@ -163,7 +162,7 @@ final class Books {
             AuctionInfo auction = which.closed(client);
             Futures.await(client.reader().end(auction.id()));
             Map<String, Charge> byAccount = new TreeMap<>();
-            sales(new WholeDay(client, auction.id()))
+            sales(new WholeDay(client, auction.id(), this::key))
                     .forEachOrdered(lot -> lot.forEach((account, charged) ->
                             byAccount.merge(account, new Charge(account, 1, charged), Charge::plus)));
             List<Charge> charges = List.copyOf(byAccount.values());

@@ -1,7 +1,6 @@
 package gavel.cli.exchange;
 
 import gavel.cli.AuctionOption;
-import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
@@ -24,9 +23,10 @@ import picocli.CommandLine.Mixin;
 
 @Command(
         name = "rows",
-        description = "Export every lot's verified rows as CSV, with what each won and what it is charged.",
+        description =
+                "Export every lot's verified rows as CSV, with what each won and what it is charged. Only a confidential auction needs the key.",
         footer = "  gavel exchange rows --auction 2027-03-01 --out rows.csv")
-final class RowsCommand extends ClusterAction {
+final class RowsCommand extends ExchangeAction {
     record Exported(Digest auction, int lots, long rows) {}
 
     private record Line(LotRows of, RevealedRow row, Money charged) {}
@@ -41,7 +41,7 @@ final class RowsCommand extends ClusterAction {
     protected Exit run(Client client) {
         table.requireRoomForLongTable(this);
         AuctionInfo auction = which.closed(client);
-        WholeDay day = new WholeDay(client, auction.id());
+        WholeDay day = new WholeDay(client, auction.id(), this::key);
         Report<Line> report = columns().exportOf(auction.id());
         Exported exported = new Exported(
                 auction.id(),

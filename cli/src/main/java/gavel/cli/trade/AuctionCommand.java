@@ -3,6 +3,7 @@ package gavel.cli.trade;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.cli.LotColumns;
 import gavel.cli.TableOptions;
 import gavel.cli.Words;
@@ -16,6 +17,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
+import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.ProvedLot;
@@ -46,6 +48,7 @@ import picocli.CommandLine.Parameters;
             AuctionCommand.All.class,
             AuctionCommand.Lots.class,
             AuctionCommand.Results.class,
+            AuctionCommand.Curve.class,
             AuctionCommand.Rows.class
         })
 public final class AuctionCommand {
@@ -57,6 +60,14 @@ public final class AuctionCommand {
         return auction.closeNs() > clockNs
                 ? "open for " + Words.span(Duration.ofNanos(auction.closeNs() - clockNs))
                 : "past its close, and still sealed";
+    }
+
+    private static int position(Listing listing, String lot) {
+        int position = listing.lots().stream().map(Listing.Lot::name).toList().indexOf(Texts.lot(lot));
+        if (position < 0) {
+            throw new IllegalArgumentException(listing.name() + " has no lot " + Texts.quote(lot));
+        }
+        return position;
     }
 
     private static Optional<Integer> offeredMw(Listing.Lot lot) {
@@ -215,6 +226,42 @@ public final class AuctionCommand {
     }
 
     @Command(
+            name = "curve",
+            description = "Show one lot's verified winners, and the curve of its valid bids, which names nobody.",
+            footer = "  gavel auction curve north-1")
+    static final class Curve extends ClusterAction {
+        @Parameters(paramLabel = "LOT", description = "As 'gavel auction lots' names it.")
+        private String lot;
+
+        @Mixin
+        private AuctionOption which;
+
+        @Mixin
+        private TableOptions table;
+
+        @Override
+        protected Exit run(Client client) {
+            AuctionInfo auction = which.closed(client);
+            Listing listing = Futures.await(client.reader().listing(auction.id()));
+            ProvedLot proved = Futures.await(client.reader().lot(auction.id(), position(listing, lot)));
+            Bulletin bulletin = listing.isConfidential()
+                    ? Futures.await(client.reader().bulletin(proved))
+                    : Bulletin.of(Futures.await(client.reader().rows(proved)));
+            Report<Bulletin.Step> report = new Report<Bulletin.Step>()
+                    .column("price", Bulletin.Step::price)
+                    .column(proved.result().cleared().isPresent() ? "quantity" : "bids", Bulletin.Step::quantity);
+            String winners = bulletin.winners().isEmpty() ? "nobody" : String.join(", ", bulletin.winners());
+            table.print(
+                    this,
+                    bulletin,
+                    table.isText() ? report : report.exportOf(auction.id()),
+                    bulletin.curve(),
+                    "%s of %s: won by %s.%s".formatted(lot, auction.name(), winners, Rows.clearing(proved.result())));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
             name = "rows",
             description = "Show one lot's revealed set in rank order, verified to be complete.",
             footer = "  gavel auction rows north-1")
@@ -231,12 +278,13 @@ public final class AuctionCommand {
         @Override
         protected Exit run(Client client) {
             AuctionInfo auction = which.closed(client);
-            int position = Futures.await(client.reader().listing(auction.id())).lots().stream()
-                    .map(Listing.Lot::name)
-                    .toList()
-                    .indexOf(Texts.lot(lot));
-            if (position < 0) {
-                throw new IllegalArgumentException(auction.name() + " has no lot " + Texts.quote(lot));
+            Listing listing = Futures.await(client.reader().listing(auction.id()));
+            int position = position(listing, lot);
+            if (listing.isConfidential()) {
+                throw new Failure(
+                        Exit.FAILED,
+                        auction.name()
+                                + " is confidential. See 'gavel auction curve' for what is public, 'gavel bid list' for your own rows, and 'gavel exchange rows' for all");
             }
             ProvedLot proved = Futures.await(client.reader().lot(auction.id(), position));
             CompletableFuture<List<RevealedRow>> asked = client.reader().rows(proved);

@@ -278,7 +278,7 @@ class HandoverTest {
             while (last == null) {
                 last = from.client()
                         .archive()
-                        .checkpoint(3)
+                        .checkpoint(3, Pass.sign(old, key, Times.nowNs()))
                         .exceptionally(_ -> null)
                         .join();
             }

@@ -7,6 +7,7 @@ import gavel.protocol.opening.Opened;
 import gavel.protocol.tally.Clearing;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.OpenedCut;
 import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Status;
@@ -105,17 +106,21 @@ public record Audit(
                 .mapToObj(shard -> new ShardAudit(day, export, shard, findings, progress).read())
                 .flatMap(Optional::stream);
         Listing listing = day.auction().listing();
-        if (!listing.hasDivisibleLots()) {
+        if (!listing.hasDivisibleLots() && !listing.isConfidential()) {
             // So only one shard is in memory at a time.
-            return judge(day, export, findings, reserves, PerLot.NOTHING, shards.iterator());
+            return judge(day, export, findings, reserves, PerLot.NOTHING, PerLot.NOTHING, shards.iterator());
         }
         List<ShardAudit.Bids> all = shards.toList();
         if (reserves.isEmpty() || all.size() < day.cluster().shards()) {
             return Optional.empty();
         }
-        PerLot cleared = Clearing.ofAll(
-                listing, reserves.get(), all.stream().map(ShardAudit.Bids::cut).toList());
-        return judge(day, export, findings, reserves, cleared, all.iterator());
+        List<OpenedCut> cuts = all.stream().map(ShardAudit.Bids::cut).toList();
+        PerLot cleared = Clearing.ofAll(day.auction(), reserves.get(), cuts);
+        PerLot bulletins = listing.isConfidential()
+                ? new Clearing(day.auction(), cuts.size(), Clearing.Pass.BULLETINS, cleared)
+                        .decideAlone(cuts, reserves.get())
+                : PerLot.NOTHING;
+        return judge(day, export, findings, reserves, cleared, bulletins, all.iterator());
     }
 
     private static Optional<Totals> judge(
@@ -124,6 +129,7 @@ public record Audit(
             Findings findings,
             Optional<long[]> reserves,
             PerLot cleared,
+            PerLot bulletins,
             Iterator<ShardAudit.Bids> shards) {
         List<Tally> tallies = new ArrayList<>();
         Books.Keeper books = new Books.Keeper(day);
@@ -131,7 +137,7 @@ public record Audit(
         long batches = 0;
         long entries = 0;
         while (shards.hasNext()) {
-            ShardAudit.Outcome outcome = shards.next().judge(cleared);
+            ShardAudit.Outcome outcome = shards.next().judge(cleared, bulletins);
             tallies.add(outcome.tally());
             batches += outcome.batches();
             entries += outcome.entries();

@@ -48,13 +48,15 @@ public final class Exporter {
 
     private final Cluster cluster;
     private final Archive archive;
+    private final Pass pass;
     private final Export export;
     private final Progress progress;
     private final Executor threads;
 
-    private Exporter(Client client, Export export, Progress progress, Executor threads) {
+    private Exporter(Client client, Pass pass, Export export, Progress progress, Executor threads) {
         this.cluster = client.cluster();
         this.archive = client.archive();
+        this.pass = pass;
         this.export = export;
         this.progress = progress;
         this.threads = threads;
@@ -64,11 +66,11 @@ public final class Exporter {
      * Blocks until the export is whole. It throws ClusterException, perhaps as the cause of a CompletionException, if
      * the auction is not settled or no validator gives some piece.
      *
-     * @param pass the exchange's. It is used at the start only
+     * @param pass the exchange's. It must be fresh only at the start
      */
     public static Export.Manifest export(Client client, Digest auction, Pass pass, Export export, Progress progress) {
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            return new Exporter(client, export, progress, threads).copy(auction, pass);
+            return new Exporter(client, pass, export, progress, threads).copy(auction);
         } catch (Fault fault) {
             throw new ClusterException(
                     true,
@@ -77,7 +79,7 @@ public final class Exporter {
         }
     }
 
-    private Export.Manifest copy(Digest auction, Pass pass) {
+    private Export.Manifest copy(Digest auction) {
         Ended ended = archive.ended(auction).join();
         if (ended.cancelled().isPresent()) {
             throw new ClusterException(
@@ -136,7 +138,7 @@ public final class Exporter {
      */
     private Optional<CertifiedCheckpoint> balances(Settled day) {
         return day.after()
-                .flatMap(due -> archive.checkpoint(due.height())
+                .flatMap(due -> archive.checkpoint(due.height(), pass)
                         .thenApply(Optional::of)
                         .exceptionally(_ -> Optional.empty())
                         .join());
@@ -169,10 +171,11 @@ public final class Exporter {
         int lots = day.result().lots().size();
         progress.begin(day.task("rows", shard), lots);
         List<ProvedPage> pages = new ArrayList<>();
-        archive.pages(day.summary(), shard, lots, run -> {
+        archive.pages(day.summary(), shard, day.auction().listing(), pass, run -> {
                     pages.addAll(run);
-                    progress.step(
-                            run.stream().filter(page -> page.page().endsLot()).count());
+                    progress.step(run.stream()
+                            .filter(page -> page.page().endsLot() && page.page().lot() < lots)
+                            .count());
                 })
                 .join();
         export.write(Export.rows(shard), pages);
@@ -185,7 +188,7 @@ public final class Exporter {
                     ? tip.digest()
                     : downward.getLast().header().parent();
             List<StoredBatch> run = archive.batches(
-                            day.id(), shard, new BatchId(tip.lane(), tip.number() - downward.size(), digest))
+                            day.id(), shard, new BatchId(tip.lane(), tip.number() - downward.size(), digest), pass)
                     .join();
             downward.addAll(run);
             progress.step(run.size());
@@ -223,6 +226,7 @@ public final class Exporter {
                             auction,
                             shard,
                             id,
+                            pass,
                             found -> found.open(cluster.key(), run.apply(id), heads)
                                     .isPresent())
                     .join();

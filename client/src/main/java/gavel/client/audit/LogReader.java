@@ -19,7 +19,7 @@ record LogReader(Archive archive, Pass pass) {
         if (height == 0) {
             return new History(Optional.empty(), List.of(), List.of());
         }
-        CertifiedCheckpoint base = archive.checkpoint(height).join();
+        CertifiedCheckpoint base = archive.checkpoint(height, pass).join();
         return new History(Optional.of(base), pages(base.checkpoint()), List.of());
     }
 

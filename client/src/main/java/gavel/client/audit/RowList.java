@@ -1,6 +1,7 @@
 package gavel.client.audit;
 
 import gavel.protocol.Money;
+import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +31,7 @@ record RowList(Result result, List<ProvedPage> pages) {
 
     /** Throws {@link Fault} at a page that makes no sense. */
     Stream<RevealedRow> rows() {
-        return pages.stream().flatMap(page -> {
+        return pages.stream().filter(page -> page.page().bulletin().isEmpty()).flatMap(page -> {
             int lot = page.page().lot();
             Fault.unless(
                     lot >= 0 && lot < result.lots().size(),
@@ -43,7 +45,7 @@ record RowList(Result result, List<ProvedPage> pages) {
         });
     }
 
-    /** Names each slot that is not here as {@code truth} has it. */
+    /** Names each slot and bulletin that is not here as {@code truth} has it. */
     void compare(RowList truth, Findings findings) {
         Map<Digest, RevealedRow> due = truth.rows()
                 .collect(Collectors.toMap(RevealedRow::slot, row -> row, (first, _) -> first, HashMap::new));
@@ -66,6 +68,21 @@ record RowList(Result result, List<ProvedPage> pages) {
                         Finding.Kind.DROPPED,
                         row.slot(),
                         describe(row) + " is in the cut, and missing from the rows")));
+        Set<Page> published = bulletins().collect(Collectors.toSet());
+        truth.bulletins()
+                .filter(page -> !published.contains(page))
+                .map(page ->
+                        result.lots().get(page.lot() - result.lots().size()).lot())
+                .distinct()
+                .forEach(lot -> findings.add(Finding.of(
+                        Finding.Kind.CHANGED,
+                        "(" + printable(lot) + ") its public curve or winners are not those of its bids")));
+    }
+
+    private Stream<Page> bulletins() {
+        return pages.stream()
+                .map(ProvedPage::page)
+                .filter(page -> page.bulletin().isPresent());
     }
 
     static String describe(RevealedRow row) {

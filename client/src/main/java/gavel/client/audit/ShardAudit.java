@@ -26,9 +26,9 @@ final class ShardAudit {
 
     /** Such a shard's bids. What they win of a divisible lot depends on every other shard's. */
     record Bids(ShardAudit audit, OpenedCut cut, long batches, long entries) {
-        Outcome judge(PerLot cleared) {
+        Outcome judge(PerLot cleared, PerLot bulletins) {
             audit.progress.begin(audit.day.task("statuses", audit.shard), 1);
-            Revealed revealed = cut.reveal(cleared);
+            Revealed revealed = cut.reveal(cleared, audit.shard == 0 ? bulletins : PerLot.NOTHING);
             RowList rows = audit.compare(revealed);
             audit.progress.step(1);
             return new Outcome(revealed.tally(), batches, entries, rows);

@@ -206,7 +206,7 @@ public final class Bids {
                 .anyMatch(word -> word.isOwn() && such.test(view.line(word.id), word)));
     }
 
-    /** A row needs no key, so it is asked for even if the entries could not be. */
+    /** Any key reads a public row, so it is asked for even if the entries could not be. */
     private Survey.Reading read(Progress progress) {
         if (auction.look(view -> view.present().lastRead().isEmpty())) {
             // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
@@ -218,6 +218,7 @@ public final class Bids {
                 auction.sender.lookUpRows(
                         () -> Futures.await(trader.client.reader().lot(auction.id, 0))
                                 .summary(),
+                        trader.keys,
                         progress);
             } catch (ClusterException e) {
                 return new Survey.Reading(reading.shortfall().or(() -> Optional.of(e)), reading.unseen());

@@ -109,17 +109,20 @@ final class Sender {
                 .distinct()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .toList());
-        ask(inDoubt, progress, run -> bidding().lookUp(run));
+        ask(inDoubt, progress, run -> Futures.await(bidding().lookUp(run)));
     }
 
     /** Asks for each entry's row, after the settlement. */
-    void lookUpRows(Supplier<Summary> result, Progress progress) {
+    void lookUpRows(Supplier<Summary> result, Keys keys, Progress progress) {
         List<Word> open = stores.look(() -> store.words().all().stream()
                 .filter(word -> word.revealed.isEmpty() && !word.excluded)
                 .toList());
         if (!open.isEmpty()) {
             Summary summary = result.get();
-            ask(open, progress, run -> bidding().fates(summary, run));
+            ask(
+                    open,
+                    progress,
+                    run -> keys.withAny(key -> Futures.await(bidding().fates(summary, run, key))));
         }
     }
 
@@ -185,10 +188,10 @@ final class Sender {
     }
 
     /** Keeps the answers run by run, so that a command that is stopped need not start again. */
-    private void ask(List<Word> words, Progress progress, Function<Entries, CompletableFuture<List<Fate>>> question) {
+    private void ask(List<Word> words, Progress progress, Function<Entries, List<Fate>> question) {
         for (int from = 0; from < words.size(); from += ASKED_TOGETHER) {
             List<Word> run = words.subList(from, Math.min(words.size(), from + ASKED_TOGETHER));
-            List<Fate> fates = Futures.await(question.apply(Word.bytes(run)));
+            List<Fate> fates = question.apply(Word.bytes(run));
             var _ = stores.look(() -> learn(IntStream.range(0, run.size())
                     .mapToObj(i -> new Answer(run.get(i), fates.get(i)))
                     .toList()));

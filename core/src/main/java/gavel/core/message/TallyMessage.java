@@ -21,10 +21,11 @@ public sealed interface TallyMessage extends Message {
         RESULT,
         ROWS_STORED,
         PRICES,
-        MARGINS;
+        MARGINS,
+        BULLETINS;
 
         public static Kind of(Clearing.Pass pass) {
-            return pass == Clearing.Pass.PRICES ? PRICES : MARGINS;
+            return valueOf(pass.name());
         }
     }
 

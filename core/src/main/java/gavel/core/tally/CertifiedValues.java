@@ -126,6 +126,8 @@ final class CertifiedValues {
         return switch (item.kind()) {
             case PRICES, MARGINS ->
                 !holds(Item.RESULT) && !holdsWhole(new Item(item.kind(), 0)) && (item.shard() == 0 || passesHere(item));
+            // The first shard needs these for its pages, even if it has the result.
+            case BULLETINS -> item.shard() != 0 && passesHere(item);
             case TALLY -> !holds(Item.RESULT) && item.shard() != 0 && passesHere(item);
             case RESULT -> item.shard() == 0;
             case ROWS_STORED -> ShardTree.isUnder(item.shard(), self.shard());
@@ -135,7 +137,7 @@ final class CertifiedValues {
     /** The first part says how many there are. */
     private int mostParts(Item item) {
         return switch (item.kind()) {
-            case PRICES, MARGINS ->
+            case PRICES, MARGINS, BULLETINS ->
                 get(item.withPart(0), CertifiedPart.class)
                         .map(first -> first.whole().parts().size())
                         .orElse(CertifiedPart.MAX_COUNT);

@@ -60,7 +60,7 @@ final class ClearingPass {
         if (decided.isPresent()) {
             read(decided.get());
         } else if (before.isPresent() && parts(self.shard()).isEmpty()) {
-            Clearing clearing = new Clearing(auction.listing(), self.cluster().shards(), pass, before.get());
+            Clearing clearing = new Clearing(auction, self.cluster().shards(), pass, before.get());
             report(cut, clearing);
             addUp(clearing, reserveCents);
         }
@@ -97,8 +97,14 @@ final class ClearingPass {
                         part -> self.shard() == 0
                                 ? clearing.decide(reports, reserveCents, part, parts)
                                 : clearing.sum(reports, part, parts),
-                        // With one shard, every process has all the bids, and needs nobody's word.
-                        self.cluster().shards() == 1 ? this::decide : this::sign));
+                        isForOtherShards() ? this::sign : this::decide));
+    }
+
+    /** If not, every process works it out from what it has verified, and needs nobody's word. */
+    private boolean isForOtherShards() {
+        return pass == Clearing.Pass.BULLETINS
+                ? self.shard() != 0
+                : self.cluster().shards() > 1;
     }
 
     private void sign(PerLot said) {

@@ -63,20 +63,19 @@ public final class Results {
 
     /**
      * This shard's pages in order, from page {@code number} of {@code lot} to the end of {@code lastLot}, and no more
-     * than {@code limit} or {@link #MAX_PAGES}. The list is empty if there is no such page.
+     * than {@code limit} or {@link #MAX_PAGES}. The list is empty if there is no such page. Bulletins count as further lots.
      *
      * @return nothing if this process does not hold the auction's rows
      */
     public Optional<List<ProvedPage>> pages(Digest auction, int lot, int number, int lastLot, int limit) {
         return published(auction)
                 .flatMap(published -> rows(published).map(rows -> {
-                    int last = Math.min(lastLot, published.lots() - 1);
                     List<ProvedPage> pages = new ArrayList<>();
                     Optional<ProvedPage> next =
-                            lot >= 0 && lot <= last && number >= 0 ? rows.page(lot, number) : Optional.empty();
+                            lot >= 0 && lot <= lastLot && number >= 0 ? rows.page(lot, number) : Optional.empty();
                     while (next.isPresent() && pages.size() < Math.min(limit, MAX_PAGES)) {
                         pages.add(next.get());
-                        next = after(next.get().page(), rows, last);
+                        next = after(next.get().page(), rows, lastLot);
                     }
                     return pages;
                 }));
@@ -88,7 +87,7 @@ public final class Results {
                 .flatMap(published -> rows(published)
                         .map(rows -> rows.find(slot)
                                 .<SlotFate>map(page -> new SlotFate.Included(
-                                        new ProvedRow(published.lot(page.page().lot()), page)))
+                                        new ProvedRow(published.lot(page.page().lot()), page.proofOf(slot))))
                                 .orElseGet(SlotFate.Excluded::new)))
                 .orElseGet(SlotFate.Unknown::new);
     }

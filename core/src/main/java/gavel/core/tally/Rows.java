@@ -10,7 +10,7 @@ sealed interface Rows permits Rows.InMemory, StoredRows {
     /** The Merkle root of the pages. */
     Digest root();
 
-    /** A page of a lot that the auction has, or nothing past the lot's last page. */
+    /** Nothing past the lot's last page, or past the last lot. */
     Optional<ProvedPage> page(int lot, int number);
 
     /** The page that has this slot's row. */

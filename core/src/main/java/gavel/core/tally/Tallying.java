@@ -21,6 +21,7 @@ import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.CertifiedTally;
 import gavel.protocol.tally.Clearing;
 import gavel.protocol.tally.OpenedCut;
+import gavel.protocol.tally.OpenedPages;
 import gavel.protocol.tally.PerLot;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>If any lots are divisible, the shards clear them together, in one {@link ClearingPass} and then another.
- *   <li>Every process works out its shard's rows and tally.
+ *   <li>Every process works out its shard's rows and tally. In a confidential auction, a third pass brings the first shard its bulletins.
  *   <li>Each shard but the first merges that with the tallies of those below it in the {@link ShardTree}, and certifies it.
  *   <li>The first shard merges in the reserves too, and certifies the result. Every process publishes it as it comes.
  *   <li>Every process stores its rows, and each shard certifies that.
@@ -72,12 +73,14 @@ public final class Tallying {
     private final SharedStatement storage;
 
     private final List<ClearingPass> passes;
+    private final Optional<ClearingPass> bulletinPass;
     private final List<SharedStatement> statements;
     private @Nullable Own own;
 
     /** What the last pass decided, from the time that the rows are being worked out. */
     private PerLot cleared = PerLot.NOTHING;
 
+    private List<OpenedPages> runs = List.of();
     private @Nullable Revealed revealed;
     private final Set<Step> begun = EnumSet.noneOf(Step.class);
     private boolean resultStored;
@@ -87,6 +90,7 @@ public final class Tallying {
     private enum Step {
         RETRYING,
         REVEALING,
+        JOINING,
         SIGNING,
         PUBLISHING,
         STORING,
@@ -110,12 +114,15 @@ public final class Tallying {
         this.certified = new CertifiedValues(self, auction.id(), this::advance);
         this.outcome = new SharedStatement(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY);
         this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED);
-        this.passes = auction.listing().hasDivisibleLots()
-                ? Stream.of(Clearing.Pass.values())
-                        .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance))
-                        .toList()
-                : List.of();
-        this.statements = Stream.concat(passes.stream().map(ClearingPass::statement), Stream.of(outcome, storage))
+        this.passes = Clearing.Pass.ofAwards(auction.listing()).stream()
+                .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance))
+                .toList();
+        this.bulletinPass = Optional.of(Clearing.Pass.BULLETINS)
+                .filter(_ -> auction.listing().isConfidential())
+                .map(pass -> new ClearingPass(self, auction, pass, certified, this::advance));
+        this.statements = Stream.concat(
+                        Stream.concat(passes.stream(), bulletinPass.stream()).map(ClearingPass::statement),
+                        Stream.of(outcome, storage))
                 .toList();
         this.revealing = new Revealing(self, auction, lanes, opened, (cut, amounts) -> {
             own = new Own(cut, amounts.reserves());
@@ -149,6 +156,9 @@ public final class Tallying {
                 store(revealed);
             } else {
                 sign(revealed, own.reserveCents(), cleared);
+            }
+            if (begun.contains(Step.REVEALING)) {
+                bulletins(own).ifPresent(this::join);
             }
         }
         if (!settled()) {
@@ -218,14 +228,28 @@ public final class Tallying {
         if (begun.add(Step.REVEALING)) {
             PerLot decided = decision.get();
             cleared = decided;
-            ParallelTask.over(
-                    self.host(),
-                    cut.parts(),
-                    part -> cut.open(decided, part),
-                    runs -> self.host().work(Host.Priority.NORMAL, () -> new Revealed(runs), rows -> {
-                        revealed = rows;
-                        advance();
-                    }));
+            ParallelTask.over(self.host(), cut.parts(), part -> cut.open(decided, part), opened -> {
+                runs = opened;
+                advance();
+            });
+        }
+    }
+
+    /** Takes part in their pass, and returns those that this shard's pages end with, once it has them. */
+    private Optional<PerLot> bulletins(Own own) {
+        return bulletinPass
+                .map(pass -> pass.advance(own.cut(), own.reserveCents(), Optional.of(cleared)))
+                .filter(_ -> self.shard() == 0)
+                .orElse(Optional.of(PerLot.NOTHING));
+    }
+
+    private void join(PerLot bulletins) {
+        List<OpenedPages> opened = runs;
+        if (!opened.isEmpty() && begun.add(Step.JOINING)) {
+            self.host().work(Host.Priority.NORMAL, () -> new Revealed(opened, bulletins), rows -> {
+                revealed = rows;
+                advance();
+            });
         }
     }
 

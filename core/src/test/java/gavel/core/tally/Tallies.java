@@ -28,7 +28,11 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
+import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
+import gavel.protocol.market.Ties;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
@@ -143,8 +147,12 @@ final class Tallies {
         this(shards, LOTS, false);
     }
 
-    /** @param divisible if so, prices are few, so that the margin has ties */
     Tallies(int shards, int lots, boolean divisible) {
+        this(shards, lots, divisible, Disclosure.PUBLIC);
+    }
+
+    /** @param divisible if so, prices are few, so that the margin has ties */
+    Tallies(int shards, int lots, boolean divisible, Disclosure disclosure) {
         this.divisible = divisible;
         keys = TestCluster.of(4, 3, shards);
         cluster = keys.cluster();
@@ -152,6 +160,7 @@ final class Tallies {
         Listing listing = new Listing(
                 "day",
                 1,
+                new MarketRules(Ties.EARLIEST, Collateral.DEPOSIT, disclosure),
                 IntStream.range(0, lots)
                         .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
                         .map(lot -> divisible ? lot.with(Product.megawatts(OFFERED_MW, 60)) : lot)

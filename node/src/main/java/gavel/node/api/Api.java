@@ -1,5 +1,10 @@
 package gavel.node.api;
 
+import static gavel.node.api.Access.Audience.ACCOUNT;
+import static gavel.node.api.Access.Audience.ANYONE;
+import static gavel.node.api.Access.Audience.AUDITOR;
+import static gavel.node.api.Access.Audience.OWNER;
+
 import gavel.core.Validator;
 import gavel.node.net.HttpIncoming;
 import gavel.node.net.Incoming;
@@ -32,6 +37,7 @@ public final class Api implements AutoCloseable {
     private static final Duration RUSH = Duration.ofMinutes(3);
 
     private final Backend backend;
+    private final Access access;
     private final List<Route> routes;
     private final Predicate<Incoming> filter;
     private final Consumer<Overload> onBusy;
@@ -47,49 +53,52 @@ public final class Api implements AutoCloseable {
         this.filter = filter;
         this.backend = new Backend(validator, core, () -> monitor.closesWithin(RUSH));
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend);
-        BidRoutes bids = new BidRoutes(backend, metrics);
         AuctionRoutes auctions = new AuctionRoutes(backend);
+        this.access = new Access(backend, auctions);
+        BidRoutes bids = new BidRoutes(backend, access, metrics);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         ConnectionRoutes connection = new ConnectionRoutes(backend);
         AccountRoutes accounts = new AccountRoutes(backend);
-        AuditRoutes audit = new AuditRoutes(backend, auctions, accounts);
-        ExchangeRoutes exchange = new ExchangeRoutes(backend, accounts);
+        AuditRoutes audit = new AuditRoutes(backend, auctions);
+        ExchangeRoutes exchange = new ExchangeRoutes(backend);
         // A router tries routes in order, so the hot one is first.
         this.routes = List.of(
-                post(AUCTION + "/entries", bids::submit),
-                post(AUCTION + "/receipts", bids::receipts),
-                post(AUCTION + "/account-entries", ownEntries::ask),
-                post(AUCTION + "/own-entries", OwnEntryRoute::refuseOldTrader),
-                post(AUCTION + "/fates", bids::fates),
-                get(AUCTION + "/lots", results::lots),
-                get(AUCTION + "/lots/:lot", results::lot),
-                get(AUCTION + "/lots/:lot/shares", results::shares),
-                get(AUCTION + "/result", results::result),
-                get(AUCTION + "/rows", results::rows),
-                get(AUCTION + "/end", audit::end),
-                get(AUCTION + "/batches", audit::batches),
-                get(AUCTION + "/chunks/:chunk", audit::opening),
+                post(AUCTION + "/entries", bids::submit).openTo(ANYONE),
+                post(AUCTION + "/receipts", bids::receipts).openTo(ANYONE),
+                post(AUCTION + "/account-entries", ownEntries::ask).openTo(OWNER),
+                post(AUCTION + "/own-entries", OwnEntryRoute::refuseOldTrader).openTo(ANYONE),
+                post(AUCTION + "/fates", bids::fates).openTo(OWNER),
+                get(AUCTION + "/lots", results::lots).openTo(ANYONE),
+                get(AUCTION + "/lots/:lot", results::lot).openTo(ANYONE),
+                get(AUCTION + "/lots/:lot/shares", results::shares).openTo(AUDITOR),
+                get(AUCTION + "/lots/:lot/bulletin", results::bulletin).openTo(ANYONE),
+                get(AUCTION + "/result", results::result).openTo(ANYONE),
+                get(AUCTION + "/rows", results::rows).openTo(AUDITOR),
+                get(AUCTION + "/end", audit::end).openTo(ANYONE),
+                get(AUCTION + "/batches", audit::batches).openTo(AUDITOR),
+                get(AUCTION + "/chunks/:chunk", audit::opening).openTo(AUDITOR),
                 get(Urls.BLOCKS, audit::blocks),
-                get(Urls.SUCCESSOR, audit::successor),
-                get(Urls.INHERITANCE, audit::inheritance),
-                get(Urls.inheritedName(":auction"), audit::inheritedName),
-                get(Urls.checkpoint(":height"), audit::checkpoint),
+                get(Urls.SUCCESSOR, audit::successor).openTo(ANYONE),
+                get(Urls.INHERITANCE, audit::inheritance).openTo(ANYONE),
+                get(Urls.inheritedName(":auction"), audit::inheritedName).openTo(ANYONE),
+                get(Urls.checkpoint(":height"), audit::checkpoint).openTo(AUDITOR),
                 get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage),
-                get(AUCTION + "/listing", auctions::listing),
-                get(AUCTION, auctions::auction),
-                get(Urls.AUCTIONS, auctions::auctions),
-                get(Urls.CONNECTION, connection::challenge),
-                post(Urls.CONNECTION, connection::prove),
-                get(Urls.STATUS, auctions::status),
-                get(Urls.account(":account"), accounts::account),
+                get(AUCTION + "/listing", auctions::listing).openTo(ANYONE),
+                get(AUCTION, auctions::auction).openTo(ANYONE),
+                get(Urls.AUCTIONS, auctions::auctions).openTo(ANYONE),
+                get(Urls.CONNECTION, connection::challenge).openTo(ANYONE),
+                post(Urls.CONNECTION, connection::prove).openTo(ANYONE),
+                get(Urls.STATUS, auctions::status).openTo(ANYONE),
+                get(Urls.account(":account"), accounts::account).openTo(ACCOUNT),
                 get(Urls.ACCOUNTS, accounts::accounts),
-                post(Urls.ORDERS, new OrderRoute(backend, metrics)::order),
-                get(Urls.HEIGHT, exchange::height),
-                get(Urls.CANCELLATIONS, exchange::latestCommit),
-                post(Urls.CANCELLATIONS, exchange::hold),
+                post(Urls.ORDERS, new OrderRoute(backend, metrics)::order).openTo(ANYONE),
+                get(Urls.HEIGHT, exchange::height).openTo(ANYONE),
+                get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(ANYONE),
+                post(Urls.CANCELLATIONS, exchange::hold).openTo(ANYONE),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),
-                get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION)));
+                get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION))
+                        .openTo(ANYONE));
     }
 
     public void mount(Router router) {
@@ -129,7 +138,8 @@ public final class Api implements AutoCloseable {
 
     private void start(Route route, Request request) {
         if (filter.test(request.incoming())) {
-            request.survive(() -> route.handler().accept(request));
+            request.survive(() -> access.admit(
+                    route.audience(), request, () -> route.handler().accept(request)));
         }
     }
 

@@ -69,10 +69,14 @@ final class AuctionRoutes {
                     request, auction, () -> backend.validator().log().archive().listing(auction))) {
                 // Only the ledger knows whether there is none: the store gets old listings long after a snapshot.
                 onceListed(request, auction, () -> {
-                    throw new Problem(Problem.Kind.NOT_READY, "it does not hold that listing yet");
+                    throw lacksListing();
                 });
             }
         });
+    }
+
+    static Problem lacksListing() {
+        return new Problem(Problem.Kind.NOT_READY, "it does not hold that listing yet");
     }
 
     /** Runs {@code step} on the core's thread. Only a ledger that is up to date may say that there is no such auction. */

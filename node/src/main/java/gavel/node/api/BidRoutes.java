@@ -39,12 +39,12 @@ final class BidRoutes {
     private final FairQueue lookupQueue;
     private final FateRoute fates;
 
-    BidRoutes(Backend backend, BidMetrics metrics) {
+    BidRoutes(Backend backend, Access access, BidMetrics metrics) {
         this.backend = backend;
         this.metrics = metrics;
         this.entryQueue = backend.queueForCore(ENTRIES_TURN, MOST_QUEUED);
         this.lookupQueue = backend.queueForCore(LOOKUPS_TURN, MOST_QUEUED);
-        this.fates = new FateRoute(backend);
+        this.fates = new FateRoute(backend, access);
     }
 
     /** The hot path: one copy, one check of form, and one hop to the core and back. */

@@ -12,13 +12,11 @@ final class ExchangeRoutes {
     private static final int URGENT_BYTES = 1024;
 
     private final Backend backend;
-    private final AccountRoutes accounts;
     private final Bodies urgent =
             new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 1024 * URGENT_BYTES);
 
-    ExchangeRoutes(Backend backend, AccountRoutes accounts) {
+    ExchangeRoutes(Backend backend) {
         this.backend = backend;
-        this.accounts = accounts;
     }
 
     /** A process that still recovers takes one too, since it may be the one that brings the quorum back. */
@@ -53,7 +51,7 @@ final class ExchangeRoutes {
 
     void terms(Request request) {
         Digest id = request.auction();
-        accounts.asExchange(request, "compare reserves", () -> {
+        backend.onCore(request, () -> {
             Instruction.ListAuction terms = backend.ledger()
                     .auction(id)
                     .map(Auction::terms)
@@ -65,9 +63,6 @@ final class ExchangeRoutes {
     void payouts(Request request) {
         int from = request.position("from");
         Optional<String> reference = request.text("reference");
-        accounts.asExchange(
-                request,
-                "list the payouts",
-                () -> request.reply(Replies.Payouts.page(backend.ledger(), from, reference)));
+        backend.onCore(request, () -> request.reply(Replies.Payouts.page(backend.ledger(), from, reference)));
     }
 }

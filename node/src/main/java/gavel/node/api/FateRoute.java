@@ -3,15 +3,19 @@ package gavel.node.api;
 import gavel.core.tally.OtherShards.Finding;
 import gavel.node.net.FairQueue;
 import gavel.protocol.api.Replies;
+import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,11 +26,13 @@ final class FateRoute {
     private static final Duration OTHERS_WITHIN = Duration.ofSeconds(2);
 
     private final Backend backend;
+    private final Access access;
 
     /** Its thread waits for the other shards, so however many ask here, those get one question at a time. */
     private final FairQueue searches;
 
-    FateRoute(Backend backend) {
+    FateRoute(Backend backend, Access access) {
+        this.access = access;
         this.backend = backend;
         this.searches = backend.queueForOneYieldingThread("api-fates-");
     }
@@ -38,27 +44,41 @@ final class FateRoute {
         if (named.isPresent() && named.get() != backend.validator().self().shard()) {
             throw wrongShard(named.get());
         }
-        backend.slowly(request, () -> {
-            List<SlotFate> fates = fates(auction, slots);
-            List<Digest> absent = IntStream.range(0, slots.size())
-                    .filter(i -> !(fates.get(i) instanceof SlotFate.Included))
-                    .mapToObj(slots::get)
-                    .toList();
-            if (!fates.contains(new SlotFate.Excluded()) || named.isPresent() || shards == 1) {
-                reply(request, fates);
+        boolean isTheirShard = named.isPresent() || shards == 1;
+        backend.quickly(request, () -> {
+            backend.requireUnarchived(auction);
+            if (backend.validator().results().published(auction).isEmpty()) {
+                reply(request, Collections.nCopies(slots.size(), new SlotFate.Unknown()));
             } else {
-                // The rows are read again in its turn, since the queue counts no bytes.
-                request.on(searches, () -> request.survive(() -> search(request, auction, slots, absent)));
+                access.viewer(
+                        request, maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, maySee)));
             }
         });
     }
 
-    private void search(Request request, Digest auction, List<Digest> slots, List<Digest> absent) {
+    private void answer(Request request, List<Digest> slots, boolean isTheirShard, Supplier<List<SlotFate>> read) {
+        backend.slowly(request, () -> {
+            List<SlotFate> fates = read.get();
+            List<Digest> absent = IntStream.range(0, slots.size())
+                    .filter(i -> !(fates.get(i) instanceof SlotFate.Included))
+                    .mapToObj(slots::get)
+                    .toList();
+            if (!fates.contains(new SlotFate.Excluded()) || isTheirShard) {
+                reply(request, fates);
+            } else {
+                // The rows are read again in its turn, since the queue counts no bytes.
+                request.on(searches, () -> request.survive(() -> search(request, absent, read)));
+            }
+        });
+    }
+
+    private void search(Request request, List<Digest> absent, Supplier<List<SlotFate>> read) {
+        Digest auction = request.auction();
         CompletableFuture<Finding> finding = new CompletableFuture<>();
         request.on(backend.core(), () -> backend.validator().otherShards().search(auction, absent, finding::complete));
         try {
             switch (finding.get(OTHERS_WITHIN.toMillis(), TimeUnit.MILLISECONDS)) {
-                case Finding.None _ -> reply(request, fates(auction, slots));
+                case Finding.None _ -> reply(request, read.get());
                 case Finding.RevealedIn(int shard) -> throw wrongShard(shard);
                 case Finding.Unknown _ -> throw cannotTell();
             }
@@ -69,11 +89,18 @@ final class FateRoute {
         }
     }
 
-    private List<SlotFate> fates(Digest auction, List<Digest> slots) {
+    private List<SlotFate> fates(Digest auction, List<Digest> slots, Predicate<String> maySee) {
         backend.requireUnarchived(auction);
-        return slots.stream()
+        List<SlotFate> fates = slots.stream()
                 .map(slot -> backend.validator().results().fate(auction, slot))
                 .toList();
+        for (SlotFate fate : fates) {
+            if (fate instanceof SlotFate.Included(ProvedRow proof)
+                    && !proof.page().page().rows().stream().allMatch(row -> maySee.test(row.account()))) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "a slot in the request is another account's");
+            }
+        }
+        return fates;
     }
 
     private static void reply(Request request, List<SlotFate> fates) {

@@ -70,6 +70,10 @@ final class Request {
         return Objects.requireNonNull(pathParameters.get(name));
     }
 
+    boolean namesAuction() {
+        return pathParameters.containsKey("auction");
+    }
+
     Digest auction() {
         return parse("the auction id is not 64 hex digits", () -> Digest.fromHex(path("auction")));
     }

@@ -7,6 +7,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.ProvedPage;
 import gavel.wire.Digest;
 import java.util.Collections;
@@ -62,11 +63,27 @@ final class ResultRoutes {
         await(
                 request,
                 published -> backend.inBulk(request, published.result().auction(), () -> {
-                    int last = checked(lastLot.orElse(published.lots() - 1), published);
-                    results.pages(published.result().auction(), checked(lot, published), page, last, Limits.PAGES)
-                            .ifPresentOrElse(
-                                    pages -> request.replyEncoded(request.encode(run(pages, last))),
-                                    request::replyNotYet);
+                    int last = lastLot.orElse(published.lots() - 1);
+                    int highest = Math.max(lot, last);
+                    // An export reads on into the bulletins.
+                    if (highest >= published.lots() && hasNoPage(published, highest, 0)) {
+                        throw noSuchLot(published);
+                    }
+                    replyWithPages(request, lot, page, last);
+                }));
+    }
+
+    void bulletin(Request request) {
+        int lot = request.position("lot");
+        int page = request.position("page");
+        if (backend.validator().self().shard() != 0) {
+            throw new Problem(Problem.Kind.WRONG_SHARD, "bulletins are in shard 0");
+        }
+        await(
+                request,
+                published -> backend.inBulk(request, published.result().auction(), () -> {
+                    int pagesLot = Bulletin.pagesLot(published.lot(checked(lot, published)));
+                    replyWithPages(request, pagesLot, page, pagesLot);
                 }));
     }
 
@@ -86,11 +103,21 @@ final class ResultRoutes {
                                         request::replyEncoded, () -> withoutShares(request, lot, page, published))));
     }
 
+    private void replyWithPages(Request request, int lot, int page, int lastLot) {
+        results.pages(request.auction(), lot, page, lastLot, Limits.PAGES)
+                .ifPresentOrElse(
+                        pages -> request.replyEncoded(request.encode(run(pages, lastLot))), request::replyNotYet);
+    }
+
     /** Only the signed rows can show that there is no such page. Anything else this process may still be fetching. */
-    private void withoutShares(Request request, int lot, int page, Published published) {
-        if (results.pages(published.result().auction(), lot, page, lot, 1)
+    private boolean hasNoPage(Published published, int lot, int page) {
+        return results.pages(published.result().auction(), lot, page, lot, 1)
                 .filter(List::isEmpty)
-                .isPresent()) {
+                .isPresent();
+    }
+
+    private void withoutShares(Request request, int lot, int page, Published published) {
+        if (hasNoPage(published, lot, page)) {
             throw new Problem(Problem.Kind.NOT_FOUND, "lot " + lot + " has no page " + page + " in this shard");
         }
         request.replyNotYet();
@@ -105,9 +132,13 @@ final class ResultRoutes {
 
     private static int checked(int lot, Published published) {
         if (lot >= published.lots()) {
-            throw new Problem(Problem.Kind.NOT_FOUND, "the auction's lots are numbered 0 to " + (published.lots() - 1));
+            throw noSuchLot(published);
         }
         return lot;
+    }
+
+    private static Problem noSuchLot(Published published) {
+        return new Problem(Problem.Kind.NOT_FOUND, "the auction's lots are numbered 0 to " + (published.lots() - 1));
     }
 
     /** Answers on a reader's thread once there is a result, or says "not yet" when the request's wait is over. */

@@ -8,9 +8,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** @param segments the parts of the path between its slashes. One that begins with a colon names a parameter */
-record Route(HttpMethod method, List<String> segments, Consumer<Request> handler) {
+record Route(HttpMethod method, List<String> segments, Access.Audience audience, Consumer<Request> handler) {
     Route(HttpMethod method, String path, Consumer<Request> handler) {
-        this(method, List.of(path.split("/")), handler);
+        this(method, List.of(path.split("/")), Access.Audience.EXCHANGE, handler);
+    }
+
+    Route openTo(Access.Audience wider) {
+        return new Route(method, segments, wider, handler);
     }
 
     String path() {

@@ -192,6 +192,7 @@ paths:
     post:
       operationId: fates
       summary: What became of slots, from their account's shard, after the result
+      security: [{}, {pass: []}]
       parameters:
         - $ref: "#/components/parameters/auction"
         - name: shard
@@ -271,6 +272,7 @@ paths:
     get:
       operationId: rows
       summary: This shard's revealed set
+      security: [{}, {pass: []}]
       parameters:
         - $ref: "#/components/parameters/auction"
         - name: lot
@@ -291,10 +293,28 @@ paths:
             application/vnd.gavel.wire: {}
         "204": {$ref: "#/components/responses/NotYet"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/lots/{lot}/bulletin:
+    get:
+      operationId: bulletin
+      summary: The winners and the nameless curve of a confidential auction's lot, from shard 0
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - $ref: "#/components/parameters/lot"
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Up to 128 pages, each with a piece of the bulletin. If there is a `next`, pass its `page`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Pages"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/lots/{lot}/shares:
     get:
       operationId: shares
       summary: This validator's shares of one page of a lot
+      security: [{}, {pass: []}]
       parameters:
         - $ref: "#/components/parameters/auction"
         - $ref: "#/components/parameters/lot"
@@ -325,6 +345,7 @@ paths:
     get:
       operationId: batches
       summary: A lane's batches, once there is a result
+      security: [{}, {pass: []}]
       parameters:
         - $ref: "#/components/parameters/auction"
         - name: lane
@@ -353,6 +374,7 @@ paths:
     get:
       operationId: chunk
       summary: The evidence that opens one chunk, once there is a result
+      security: [{}, {pass: []}]
       parameters:
         - $ref: "#/components/parameters/auction"
         - name: chunk
@@ -556,7 +578,8 @@ paths:
   /v1/log/checkpoints/{height}:
     get:
       operationId: checkpoint
-      summary: A certified checkpoint of the ledger
+      summary: A certified checkpoint of the ledger, for the exchange
+      security: [{pass: []}]
       parameters:
         - name: height
           in: path
@@ -603,6 +626,7 @@ components:
         `Gavel`, a space, and then a pass.
         That is the hex of a public key (32 bytes), a time in nanoseconds (8), and that key's signature (64) of the hash, in the
         domain `pass`, of the cluster's id and the time. The time must be within 5 minutes of the validator's clock.
+        Where it is optional, a confidential auction needs it: the owner's for `fates`, or else the exchange's.
   parameters:
     auction: {name: auction, in: path, required: true, description: The auction's id., schema: {$ref: "#/components/schemas/Digest"}}
     lot: {name: lot, in: path, required: true, description: The lot's position in the listing., schema: {type: integer, minimum: 0}}
@@ -779,6 +803,12 @@ components:
       required: [numbers]
       properties:
         numbers: {type: array, items: {type: integer}}
+    Bulletin.Piece:
+      type: object
+      required: [pages, bytes]
+      properties:
+        pages: {type: integer}
+        bytes: {type: string, contentEncoding: base16}
     Certificate:
       type: object
       required: [cohorts]
@@ -1425,6 +1455,7 @@ components:
         lot: {type: integer}
         number: {type: integer}
         lotRows: {type: integer}
+        bulletin: {$ref: "#/components/schemas/Bulletin.Piece"}
         rows: {type: array, items: {$ref: "#/components/schemas/Page.Row"}}
     Page.Membership:
       type: object
@@ -1517,9 +1548,16 @@ components:
       required: [page, amounts, path]
       properties:
         page: {$ref: "#/components/schemas/Page"}
+        salt: {$ref: "#/components/schemas/ProvedPage.Salt"}
         amounts: {type: string, contentEncoding: base16}
         verdicts: {type: string, contentEncoding: base16}
         path: {$ref: "#/components/schemas/MerkleTree.Path"}
+    ProvedPage.Salt:
+      type: object
+      required: [secret]
+      properties:
+        secret: {$ref: "#/components/schemas/Digest"}
+        place: {$ref: "#/components/schemas/MerkleTree.Path"}
     ProvedRow:
       type: object
       required: [lot, page]
@@ -1566,7 +1604,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, unsupported_terms, too_many_divisible_lots]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots]
     Replies.Auctions:
       type: object
       required: [auctions]

@@ -49,7 +49,7 @@ import java.util.stream.Stream;
  * Two auctions run on real processes in two shards, and exported: one with no bids, then one with all kinds. Both are
  * listed after an earlier one has settled, so the second is open in the checkpoint that follows the first.
  */
-final class TwoDays {
+public final class TwoDays {
     static final int LINES = 150;
     private static final int BEST_CENTS = 202;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -168,7 +168,7 @@ final class TwoDays {
         export.write(Export.BALANCES, List.of());
     }
 
-    static List<Node> start(LocalRoster roster, Cluster cluster) throws IOException {
+    public static List<Node> start(LocalRoster roster, Cluster cluster) throws IOException {
         List<Node> nodes = new ArrayList<>();
         for (int validator = 1; validator <= cluster.size(); validator++) {
             NodeConfig first = roster.config(validator);
@@ -181,7 +181,7 @@ final class TwoDays {
         return nodes;
     }
 
-    static String name(Cluster cluster, String prefix, int shard) {
+    public static String name(Cluster cluster, String prefix, int shard) {
         return Stream.iterate(0, i -> i + 1)
                 .map(i -> prefix + "-" + i)
                 .filter(one -> cluster.shardOf(one) == shard)

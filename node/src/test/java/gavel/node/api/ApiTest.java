@@ -284,7 +284,8 @@ class ApiTest {
                 "digest",
                 batch.previous().certified()));
         for (OpenApi.Operation operation : OpenApi.operations()) {
-            if (operation.schema().isPresent()) {
+            // A public auction has no bulletin. ConfidentialTest holds that reply to the file.
+            if (operation.schema().isPresent() && !operation.id().equals("bulletin")) {
                 String url = operation.id().equals("terms") ? Urls.terms(open.id(cluster)) : operation.url(values);
                 JsonObject reply = awaitJson(url, bodies.get(operation.id()));
                 assertThat(OpenApi.faults(operation.schema().get(), reply))

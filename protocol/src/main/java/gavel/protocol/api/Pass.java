@@ -10,10 +10,13 @@ import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.HexFormat;
 
-/** Shows for a few minutes that a reader holds a key. It lets the reader see balances, and do nothing. */
+/** Shows for a few minutes that a reader holds a key. It lets the reader see balances and confidential rows, and change nothing. */
 public record Pass(VerifyingKey key, long timeNs, Signature signature) {
     /** How far a pass's time may be from a validator's clock, either way. */
     public static final Duration LIFE = Duration.ofMinutes(5);
+
+    /** How old the exchange's may be for the evidence of an auction that had closed by then, since a large export takes its time. */
+    public static final Duration EXPORT_LIFE = Duration.ofHours(1);
 
     private static final Domain SIGNED = new Domain("pass");
     private static final String SCHEME = "Gavel ";
@@ -34,8 +37,8 @@ public record Pass(VerifyingKey key, long timeNs, Signature signature) {
         return SCHEME + HexFormat.of().formatHex(Wire.encode(this));
     }
 
-    public boolean isCurrent(long nowNs) {
-        return timeNs >= nowNs - LIFE.toNanos() && timeNs <= nowNs + LIFE.toNanos();
+    public boolean isCurrent(long nowNs, Duration life) {
+        return timeNs >= nowNs - life.toNanos() && timeNs <= nowNs + LIFE.toNanos();
     }
 
     public boolean verify(Cluster cluster) {

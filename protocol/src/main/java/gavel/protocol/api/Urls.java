@@ -85,6 +85,10 @@ public final class Urls {
                 + lots.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
 
+    public static String bulletin(Digest auction, int lot) {
+        return lot(auction, lot) + "/bulletin";
+    }
+
     public static String shares(Digest auction, int lot) {
         return lot(auction, lot) + "/shares";
     }

@@ -5,7 +5,6 @@ import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
-import gavel.protocol.market.Disclosure;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -145,8 +144,6 @@ final class OrderRules {
             return Ruling.REPEATED;
         }
         RefusedException.unless(hasLines || auctions.linesAt() == 0, Refusal.RETIRED, name);
-        RefusedException.unless(
-                terms.listing().market().disclosure() == Disclosure.PUBLIC, Refusal.UNSUPPORTED_TERMS, name);
         long divisible =
                 terms.listing().lots().stream().filter(Listing.Lot::isDivisible).count();
         RefusedException.unless(divisible * cluster.shards() <= MAX_MARGINS, Refusal.TOO_MANY_DIVISIBLE_LOTS, name);

@@ -38,7 +38,6 @@ public enum Refusal {
     UNKNOWN_LOT("the auction has no such lot"),
     PAST_CLOSE(
             "lots can be withdrawn only before the close, and only from an auction that was listed by 4.0.0 or later"),
-    UNSUPPORTED_TERMS("this release cannot keep results confidential; list the auction with public disclosure"),
     TOO_MANY_DIVISIBLE_LOTS(
             "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions");
 

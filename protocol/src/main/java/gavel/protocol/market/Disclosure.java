@@ -3,6 +3,6 @@ package gavel.protocol.market;
 /** Who may read the rows after the close. The ordinals are stored. */
 public enum Disclosure {
     PUBLIC,
-    /** Only their owner, the exchange and its auditors. The ledger refuses such a listing, since no route obeys it yet. */
+    /** Only their owner, the exchange and its auditors. Anyone else gets each lot's bulletin. */
     CONFIDENTIAL
 }

@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.market.Claims;
 import gavel.protocol.market.Demand;
 import gavel.protocol.market.Margin;
@@ -14,32 +15,44 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Clears an auction's divisible lots from what its shards report. In each pass every shard {@link OpenedCut#report reports},
+ * Clears an auction's divisible lots, and makes its bulletins, from what its shards report. In each pass every shard {@link OpenedCut#report reports},
  * the reports are summed on their way to the first shard, and that one decides. Lots are independent, so any number of
  * threads may each take one of {@code parts} runs of them.
  *
  * @param before what the pass before this one decided
  */
-public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
+public record Clearing(Auction auction, int shards, Pass pass, PerLot before) {
     /** The ordinals are signed. */
     public enum Pass {
         /** From each lot's {@link Demand} to its {@link Margin}. */
         PRICES,
         /** From the {@link Claims} at each margin to the lot's {@link LotResult.Cleared totals}. */
-        MARGINS
+        MARGINS,
+
+        /** From each shard's curve and winners to the lot's {@link Bulletin}, which only the first shard needs. */
+        BULLETINS;
+
+        /** Those that decide what each bid wins, in order. */
+        public static List<Pass> ofAwards(Listing listing) {
+            return listing.hasDivisibleLots() ? List.of(PRICES, MARGINS) : List.of();
+        }
     }
 
-    /** Both passes in one process and on all its processors, given every shard's cut. It returns the last decision. */
-    public static PerLot ofAll(Listing listing, long[] reserveCents, List<OpenedCut> cuts) {
+    /** The passes that decide the awards, in one process and on all its processors, given every shard's cut. It returns the last decision. */
+    public static PerLot ofAll(Auction auction, long[] reserveCents, List<OpenedCut> cuts) {
         PerLot decided = PerLot.NOTHING;
-        for (Pass pass : Pass.values()) {
-            Clearing clearing = new Clearing(listing, cuts.size(), pass, decided);
-            List<PerLot> reports = cuts.stream()
-                    .map(cut -> PerLot.concat(OpenedCut.inParallel(cut.parts(), part -> cut.report(clearing, part))))
-                    .toList();
-            decided = clearing.decide(reports, reserveCents, 0, 1);
+        for (Pass pass : Pass.ofAwards(auction.listing())) {
+            decided = new Clearing(auction, cuts.size(), pass, decided).decideAlone(cuts, reserveCents);
         }
         return decided;
+    }
+
+    /** The same for this one pass. */
+    public PerLot decideAlone(List<OpenedCut> cuts, long[] reserveCents) {
+        List<PerLot> reports = cuts.stream()
+                .map(cut -> PerLot.concat(OpenedCut.inParallel(cut.parts(), part -> cut.report(this, part))))
+                .toList();
+        return decide(reports, reserveCents, 0, 1);
     }
 
     /** The report of all their shards together. */
@@ -48,6 +61,7 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
             case PRICES -> Optional.of(demand(lot, reports).top(offeredMw(lot)).pack());
             case MARGINS ->
                 margin(lot).map(margin -> claims(lot, margin, reports).pack());
+            case BULLETINS -> Optional.of(Wire.encode(bulletin(lot, reports)));
         });
     }
 
@@ -58,6 +72,7 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
                 Amounts.money(reserveCents[lot])
                         .map(reserve -> Wire.encode(demand(lot, reports).margin(offeredMw(lot), reserve)));
             case MARGINS -> margin(lot).map(margin -> Wire.encode(totals(lot, margin, claims(lot, margin, reports))));
+            case BULLETINS -> Optional.of(Wire.encode(bulletin(lot, reports).named(auction.bidders())));
         });
     }
 
@@ -68,6 +83,7 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
                 Optional.of(rows.apply(lot).demand().top(offeredMw(lot)).pack());
             case MARGINS ->
                 margin(lot).map(margin -> rows.apply(lot).claims(margin, ties()).pack());
+            case BULLETINS -> Optional.of(Wire.encode(rows.apply(lot).bulletin(before.totals(lot))));
         });
     }
 
@@ -89,6 +105,12 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
                 .toList());
     }
 
+    private static Bulletin.Report bulletin(int lot, List<PerLot> reports) {
+        return Bulletin.Report.sum(reports.stream()
+                .map(report -> report.get(lot, Bulletin.Report.class).orElseThrow())
+                .toList());
+    }
+
     private Claims claims(int lot, Margin margin, List<PerLot> reports) {
         return Claims.sum(
                 reports.stream()
@@ -104,22 +126,23 @@ public record Clearing(Listing listing, int shards, Pass pass, PerLot before) {
     }
 
     private int offeredMw(int lot) {
-        return listing.lots().get(lot).offeredMw();
+        return auction.listing().lots().get(lot).offeredMw();
     }
 
     private Ties ties() {
-        return listing.market().ties();
+        return auction.listing().market().ties();
     }
 
     private PerLot each(int part, int parts, IntFunction<Optional<byte[]>> say) {
-        int lots = listing.lots().size();
+        int lots = auction.listing().lots().size();
         return over(part * lots / parts, (part + 1) * lots / parts, say);
     }
 
     private PerLot over(int fromLot, int toLot, IntFunction<Optional<byte[]>> say) {
         return new PerLot(IntStream.range(fromLot, toLot)
-                .mapToObj(lot ->
-                        offeredMw(lot) == 0 ? PerLot.SILENT : say.apply(lot).orElse(PerLot.SILENT))
+                .mapToObj(lot -> offeredMw(lot) == 0 && pass != Pass.BULLETINS
+                        ? PerLot.SILENT
+                        : say.apply(lot).orElse(PerLot.SILENT))
                 .toList());
     }
 }

@@ -88,6 +88,10 @@ public final class HashedPages {
         paging.standings().register().slotsOfLot(lot, slots, from);
         copies.sort(slots, from, to);
         locate(from, to);
+        if (paging.standings().listing().isConfidential()) {
+            // Its rows are hashed one by one, with their amounts.
+            return;
+        }
         for (int leaf = paging.firstLeaf(lot); leaf < paging.firstLeaf(lot + 1); leaf++) {
             digests[leaf - fromLeaf] = encoder.digest(this, leaf);
         }

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 
 /**
  * One shard's pages with what their bids hid. Each step comes in {@link #parts}, of which any number of threads may each do
- * one. In order, they are {@link #overLimit} if it {@link #hasCreditLimit}, a {@link #report} for each pass if a lot is
- * divisible, and {@link #open}. Immutable.
+ * one. In order, they are {@link #overLimit} if it {@link #hasCreditLimit}, a {@link #report} for each pass of the
+ * clearing, and {@link #open}. Immutable.
  */
 public final class OpenedCut {
     private final List<HashedPages> runs;
@@ -71,7 +71,12 @@ public final class OpenedCut {
 
     /** Opens every part, on all processors. */
     public Revealed reveal(PerLot cleared) {
-        return new Revealed(inParallel(parts(), part -> open(cleared, part)));
+        return reveal(cleared, PerLot.NOTHING);
+    }
+
+    /** The same for a shard that may hold bulletins. */
+    public Revealed reveal(PerLot cleared, PerLot bulletins) {
+        return new Revealed(inParallel(parts(), part -> open(cleared, part)), bulletins);
     }
 
     OpenedRows rowsOfLot(HashedPages run, int lot) {

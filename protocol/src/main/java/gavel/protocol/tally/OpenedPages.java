@@ -41,12 +41,13 @@ public final class OpenedPages {
         boolean divisible =
                 listing.lots().subList(pages.fromLot, pages.toLot).stream().anyMatch(Listing.Lot::isDivisible);
         this.filledMw = new int[divisible ? paging.firstRow(pages.toLeaf) - fromRow : 0];
+        PageEncoder encoder = new PageEncoder(paging);
         for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
             OpenedRows rows = cut.rowsOfLot(pages, lot);
             tallies.add(new Tally.Lot(
                     paging.rows(lot), listing.lots().get(lot).isDivisible() ? Optional.empty() : rows.best()));
             fill(lot, rows);
-            hash(lot, rows);
+            hash(lot, rows, encoder);
         }
     }
 
@@ -59,7 +60,7 @@ public final class OpenedPages {
         Register register = paging.standings().register();
         int[] wonMw = new int[centsByKey.length];
         for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
-            Optional<Money> price = totals(lot).price();
+            Optional<Money> price = cleared.totals(lot).price();
             if (price.isPresent()) {
                 Delivery delivery = listing.lots().get(lot).delivery().orElseThrow();
                 int first = paging.firstRow(paging.firstLeaf(lot));
@@ -76,27 +77,33 @@ public final class OpenedPages {
         }
     }
 
-    private LotResult.Cleared totals(int lot) {
-        return cleared.get(lot, LotResult.Cleared.class).orElse(LotResult.Cleared.NOTHING);
-    }
-
     private void fill(int lot, OpenedRows rows) {
-        LotResult.Cleared totals = totals(lot);
-        totals.price().ifPresent(price -> {
-            int[] wonMw = rows.fill(
-                    price,
-                    totals.marginMw().get(paging.standings().shard()),
-                    listing.market().ties());
+        LotResult.Cleared totals = cleared.totals(lot);
+        if (totals.price().isPresent()) {
+            int[] wonMw = rows.fill(totals);
             System.arraycopy(wonMw, 0, filledMw, paging.firstRow(paging.firstLeaf(lot)) - fromRow, wonMw.length);
-        });
+        }
     }
 
-    private void hash(int lot, OpenedRows rows) {
+    private void hash(int lot, OpenedRows rows, PageEncoder encoder) {
         for (int leaf = paging.firstLeaf(lot); leaf < paging.firstLeaf(lot + 1); leaf++) {
             Opening opening = opening(leaf, rows, (leaf - paging.firstLeaf(lot)) * Page.ROWS);
-            Page.leaf(pages.digest(leaf), opening.amounts(), opening.verdicts())
-                    .write(leaves, (leaf - pages.fromLeaf) * Digest.SIZE);
+            digest(lot, leaf, opening, encoder).write(leaves, (leaf - pages.fromLeaf) * Digest.SIZE);
         }
+    }
+
+    private Digest digest(int lot, int leaf, Opening opening, PageEncoder encoder) {
+        Optional<Digest> salt = paging.standings().salt(leaf);
+        if (salt.isEmpty()) {
+            return Page.leaf(pages.digest(leaf), opening.amounts(), opening.verdicts());
+        }
+        SaltedRows salted = new SaltedRows(
+                salt.get(), lot, leaf - paging.firstLeaf(lot), paging.rows(lot), opening.amounts(), opening.verdicts());
+        int first = paging.firstRow(leaf);
+        for (int row = 0; row < opening.amounts().length / Long.BYTES; row++) {
+            salted.add(row, encoder.encodeRow(pages.slot(first + row)));
+        }
+        return salted.root();
     }
 
     private Opening opening(int leaf, OpenedRows rows, int first) {

@@ -9,6 +9,7 @@ import gavel.protocol.market.Delivery;
 import gavel.protocol.market.Demand;
 import gavel.protocol.market.Margin;
 import gavel.protocol.market.Ties;
+import gavel.wire.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -85,8 +86,22 @@ final class OpenedRows {
         return Claims.of(askedMw, bids, owners(tied), ties, margin.leftMw());
     }
 
-    /** The MW that each row wins, where this shard's bids at exactly the price get {@code marginMw} together. */
-    int[] fill(Money price, int marginMw, Ties ties) {
+    Bulletin.Report bulletin(LotResult.Cleared totals) {
+        int[] filledMw = totals.price().isPresent() ? fill(totals) : new int[0];
+        BitSet winners = new BitSet();
+        for (int row = 0; row < filledMw.length; row++) {
+            if (filledMw[row] > 0) {
+                winners.set(standings.account(register.key(slots[row])));
+            }
+        }
+        return new Bulletin.Report(Varints.pack(winners.stream().asLongStream().toArray()), demand().pack());
+    }
+
+    /** The MW that each row wins of a lot that has a price. */
+    int[] fill(LotResult.Cleared totals) {
+        Money price = totals.price().orElseThrow();
+        int marginMw = totals.marginMw().get(standings.shard());
+        Ties ties = standings.listing().market().ties();
         int[] filledMw = new int[cents.length];
         for (int row = 0; row < cents.length; row++) {
             filledMw[row] = isValid(row) && cents[row] > price.cents() ? mws[row] : 0;
@@ -151,7 +166,8 @@ final class OpenedRows {
         return Arrays.stream(rows).map(row -> register.key(slots[row])).toArray();
     }
 
+    /** A bid for a whole lot counts as one. */
     private int[] quantities(int[] rows) {
-        return Arrays.stream(rows).map(row -> mws[row]).toArray();
+        return Arrays.stream(rows).map(row -> Math.max(1, mws[row])).toArray();
     }
 }

@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  *
  * @param number from 0
  * @param lotRows how many rows the lot has in this shard
+ * @param bulletin present if the page is part of a {@link Bulletin}, and so has no rows
  */
-public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) {
+public record Page(
+        int shard, int lot, int number, int lotRows, @Added Optional<Bulletin.Piece> bulletin, List<Row> rows) {
     /** Every page but a lot's last has this many. */
     public static final int ROWS = 64;
 
@@ -60,6 +62,10 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
      */
     public record Membership(Rank rank, Optional<Digest> commit) {}
 
+    public Page(int shard, int lot, int number, int lotRows, List<Row> rows) {
+        this(shard, lot, number, lotRows, Optional.empty(), rows);
+    }
+
     /** Those whose fates are on this page. */
     public List<Digest> slots() {
         return rows.stream().flatMap(Row::slots).toList();
@@ -72,7 +78,7 @@ public record Page(int shard, int lot, int number, int lotRows, List<Row> rows) 
 
     /** Whether this is the lot's last page in its shard. */
     public boolean endsLot() {
-        return number == count(lotRows) - 1;
+        return number == bulletin.map(Bulletin.Piece::pages).orElse(count(lotRows)) - 1;
     }
 
     static Digest digest(byte[] encoded) {

@@ -48,6 +48,11 @@ final class PageEncoder {
         return ByteBuffer.wrap(bytes, 0, at);
     }
 
+    /** The same for one {@link Page.Row}. */
+    ByteBuffer encodeRow(int slot) {
+        return ByteBuffer.wrap(bytes, 0, putRow(0, slot));
+    }
+
     Digest digest(HashedPages run, int leaf) {
         return Page.digest(bytes, encode(run, leaf).limit());
     }

@@ -15,6 +15,11 @@ public record PerLot(List<byte[]> lots) {
         return new PerLot(runs.stream().flatMap(run -> run.lots.stream()).toList());
     }
 
+    /** Of what the last pass of the awards decided. */
+    LotResult.Cleared totals(int lot) {
+        return get(lot, LotResult.Cleared.class).orElse(LotResult.Cleared.NOTHING);
+    }
+
     <T> Optional<T> get(int lot, Class<T> type) {
         return lots.isEmpty() || lots.get(lot).length == 0
                 ? Optional.empty()

@@ -15,11 +15,17 @@ import java.util.stream.IntStream;
 /**
  * A page with its amounts, and the path from both to its shard's root in the {@link Summary}.
  *
+ * @param salt present on a confidential auction's pages of rows
  * @param amounts eight bytes for each row: its cents, or -1 where there are none
  * @param verdicts a {@link Verdict} for each row, where the row and its amount do not give its status: on a divisible lot, and
  *     under a credit limit. A page with no rows has none
  */
-public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verdicts, MerkleTree.Path path) {
+public record ProvedPage(
+        Page page,
+        @Added Optional<Salt> salt,
+        byte[] amounts,
+        @Added Optional<byte[]> verdicts,
+        MerkleTree.Path path) {
     static final int VERDICT_BYTES = 2 * Integer.BYTES + 1;
 
     /**
@@ -30,8 +36,20 @@ public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verd
      */
     public record Verdict(int quantity, int filled, Status status) {}
 
+    /**
+     * What {@link SaltedRows} needs to hash a page, or an <em>extract</em>, which is one row of a page.
+     *
+     * @param secret the page's, or in an extract the row's
+     * @param place in an extract, the path from the row to its page
+     */
+    public record Salt(Digest secret, Optional<MerkleTree.Path> place) {}
+
     /** What follows the page in the encoding. */
-    public record Rest(byte[] amounts, @Added Optional<byte[]> verdicts, MerkleTree.Path path) {}
+    public record Rest(
+            @Added Optional<Salt> salt,
+            byte[] amounts,
+            @Added Optional<byte[]> verdicts,
+            MerkleTree.Path path) {}
 
     public ProvedPage {
         if (amounts.length != page.rows().size() * Long.BYTES) {
@@ -42,19 +60,44 @@ public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verd
                 .isPresent()) {
             throw new IllegalArgumentException("a page has one verdict for each row, or none at all");
         }
+        if (salt.isPresent()
+                && (page.rows().size() > Page.ROWS || page.bulletin().isPresent())) {
+            throw new IllegalArgumentException("a salted page has nothing but rows, and at most " + Page.ROWS);
+        }
+        if (salt.flatMap(Salt::place).isPresent() && page.rows().size() != 1) {
+            throw new IllegalArgumentException("an extract has one row");
+        }
     }
 
     public ProvedPage(Page page, byte[] amounts, MerkleTree.Path path) {
-        this(page, amounts, Optional.empty(), path);
+        this(page, Optional.empty(), amounts, Optional.empty(), path);
     }
 
-    /** Whether this is a page of the result that {@code trusted} sums up. The page itself says which. */
+    /** Whether this is a whole page of the result that {@code trusted} sums up. The page itself says which. */
     public boolean isUnder(Summary trusted) {
+        return salt.flatMap(Salt::place).isEmpty() && hasRowsUnder(trusted);
+    }
+
+    /** The same for a page or an extract. Of an extract's page, only the shard, the lot and the row are proved. */
+    boolean hasRowsUnder(Summary trusted) {
         return page.shard() >= 0
                 && page.shard() < trusted.revealed().size()
-                && path.proves(
-                        Page.leaf(Page.digest(Wire.encode(page)), amounts, verdicts),
-                        trusted.revealed().get(page.shard()));
+                && leaf().filter(leaf -> path.proves(leaf, trusted.revealed().get(page.shard())))
+                        .isPresent();
+    }
+
+    /** What may be shown to the owner of a slot on this page: in a confidential auction its extract, and otherwise the page. */
+    public ProvedPage proofOf(Digest slot) {
+        if (salt.isEmpty()) {
+            return this;
+        }
+        int row = position(slot).findFirst().orElseThrow();
+        return new ProvedPage(
+                new Page(page.shard(), page.lot(), 0, 1, List.of(page.rows().get(row))),
+                Optional.of(SaltedRows.of(salt.get().secret(), this).prove(row)),
+                Arrays.copyOfRange(amounts, row * Long.BYTES, (row + 1) * Long.BYTES),
+                verdicts.map(all -> Arrays.copyOfRange(all, row * VERDICT_BYTES, (row + 1) * VERDICT_BYTES)),
+                path);
     }
 
     /** The rows as a reader wants them. {@code lot} is the result of this page's lot. */
@@ -91,16 +134,30 @@ public record ProvedPage(Page page, byte[] amounts, @Added Optional<byte[]> verd
 
     /** The slot's row. That of a commit is its set's first. */
     public Optional<RevealedRow> row(LotResult lot, Digest slot) {
+        return position(slot).mapToObj(at -> rows(lot).get(at)).findFirst();
+    }
+
+    private IntStream position(Digest slot) {
         return IntStream.range(0, page.rows().size())
-                .filter(at -> page.rows().get(at).slots().anyMatch(slot::equals))
-                .mapToObj(at -> rows(lot).get(at))
-                .findFirst();
+                .filter(at -> page.rows().get(at).slots().anyMatch(slot::equals));
+    }
+
+    private Optional<Digest> leaf() {
+        if (salt.isEmpty()) {
+            return Optional.of(Page.leaf(Page.digest(Wire.encode(page)), amounts, verdicts));
+        }
+        Digest secret = salt.get().secret();
+        return salt.get()
+                .place()
+                .map(place -> place.root(SaltedRows.leaf(secret, this)))
+                .orElseGet(() -> Optional.of(SaltedRows.of(secret, this).root()));
     }
 
     @Override
     public boolean equals(Object other) {
         return other instanceof ProvedPage that
                 && page.equals(that.page)
+                && salt.equals(that.salt)
                 && Arrays.equals(amounts, that.amounts)
                 && Arrays.equals(verdicts.orElse(null), that.verdicts.orElse(null))
                 && path.equals(that.path);

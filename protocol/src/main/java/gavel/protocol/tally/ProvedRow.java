@@ -13,7 +13,7 @@ public record ProvedRow(ProvedLot lot, ProvedPage page) {
 
     /** The cheap half of {@link #verify}, for a reader that has already verified {@code trusted}. */
     public Optional<RevealedRow> under(Summary trusted, Digest slot) {
-        if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.isUnder(trusted)) {
+        if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.hasRowsUnder(trusted)) {
             return Optional.empty();
         }
         return page.row(lot.result(), slot);

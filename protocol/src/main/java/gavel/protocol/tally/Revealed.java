@@ -7,6 +7,8 @@ import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -19,16 +21,26 @@ public final class Revealed {
     private final Paging paging;
     private final Register register;
     private final List<OpenedPages> runs;
+    private final List<Page> bulletins;
     private final MerkleTree tree;
     private final Tally tally;
 
-    /** @param runs all of one {@link Paging}'s, in order */
-    public Revealed(List<OpenedPages> runs) {
+    /**
+     * Joins the pages into one tree.
+     *
+     * @param runs all of one {@link Paging}'s, in order
+     * @param bulletins {@link PerLot#NOTHING}, unless this is the first shard of a confidential auction
+     */
+    public Revealed(List<OpenedPages> runs, PerLot bulletins) {
         this.paging = runs.getFirst().pages.paging;
         this.register = paging.standings().register();
         this.runs = List.copyOf(runs);
-        ByteBuffer leaves = ByteBuffer.allocate(paging.leaves() * Digest.SIZE);
+        this.bulletins = Bulletin.pages(bulletins);
+        ByteBuffer leaves = ByteBuffer.allocate(leaves() * Digest.SIZE);
         runs.forEach(run -> leaves.put(run.leaves));
+        this.bulletins.forEach(
+                page -> leaves.put(Page.leaf(Page.digest(Wire.encode(page)), PerLot.SILENT, Optional.empty())
+                        .bytes()));
         this.tree = new MerkleTree(leaves.array());
         List<Tally.Lot> lots =
                 runs.stream().flatMap(run -> run.tallies.stream()).toList();
@@ -55,23 +67,30 @@ public final class Revealed {
         return Optional.of(Charges.of(byAccount));
     }
 
-    /** How many pages there are, in all lots. */
+    /** How many pages there are, in all lots and bulletins. */
     public int leaves() {
-        return paging.leaves();
+        return paging.leaves() + bulletins.size();
     }
 
-    /** The leaf of a lot's first page. */
+    /** The leaf of the first page with this {@link Page#lot}. Past the last, it is the number of leaves. */
     public int firstLeaf(int lot) {
-        return paging.firstLeaf(lot);
+        if (lot < register.lots()) {
+            return paging.firstLeaf(lot);
+        }
+        int found = Collections.binarySearch(
+                bulletins,
+                new Page(0, lot, 0, 0, List.of()),
+                Comparator.comparingInt(Page::lot).thenComparingInt(Page::number));
+        return found < 0 ? leaves() : paging.leaves() + found;
     }
 
     /** How many pages a lot has. */
     public int pages(int lot) {
-        return Page.count(paging.rows(lot));
+        return firstLeaf(lot) == leaves() ? 0 : firstLeaf(lot + 1) - firstLeaf(lot);
     }
 
     public int lotOf(int leaf) {
-        return paging.lotOf(leaf);
+        return bulletin(leaf).map(Page::lot).orElseGet(() -> paging.lotOf(leaf));
     }
 
     /** The leaf of the page that has this slot's row. */
@@ -94,6 +113,9 @@ public final class Revealed {
 
     /** {@link Page#slots}, without making the page. */
     public List<Digest> slots(int leaf) {
+        if (bulletin(leaf).isPresent()) {
+            return List.of();
+        }
         HashedPages run = runOf(leaf).pages;
         List<Digest> slots = new ArrayList<>();
         int end = paging.firstRow(leaf + 1);
@@ -108,10 +130,16 @@ public final class Revealed {
     public IntFunction<byte[]> encoder() {
         PageEncoder rows = new PageEncoder(paging);
         return leaf -> {
+            if (bulletin(leaf).orElse(null) instanceof Page piece) {
+                return Wire.encode(new ProvedPage(piece, PerLot.SILENT, tree.path(leaf)));
+            }
             OpenedPages run = runOf(leaf);
             ByteBuffer page = rows.encode(run.pages, leaf);
             OpenedPages.Opening opening = run.opening(leaf);
-            byte[] rest = Wire.encode(new ProvedPage.Rest(opening.amounts(), opening.verdicts(), tree.path(leaf)));
+            Optional<ProvedPage.Salt> salt =
+                    paging.standings().salt(leaf).map(secret -> new ProvedPage.Salt(secret, Optional.empty()));
+            byte[] rest =
+                    Wire.encode(new ProvedPage.Rest(salt, opening.amounts(), opening.verdicts(), tree.path(leaf)));
             return ByteBuffer.allocate(page.limit() + rest.length)
                     .put(page)
                     .put(rest)
@@ -121,6 +149,10 @@ public final class Revealed {
 
     public ProvedPage page(int leaf) {
         return Wire.decode(ProvedPage.class, encoder().apply(leaf));
+    }
+
+    private Optional<Page> bulletin(int leaf) {
+        return leaf < paging.leaves() ? Optional.empty() : Optional.of(bulletins.get(leaf - paging.leaves()));
     }
 
     private OpenedPages runOf(int leaf) {

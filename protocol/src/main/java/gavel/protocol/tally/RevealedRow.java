@@ -62,17 +62,17 @@ public record RevealedRow(
         return rows.size() == lot.result().rows() ? Optional.of(rows) : Optional.empty();
     }
 
-    /** The curve of a divisible lot's valid bids, given all of its rows. It goes on below the reserve. */
+    /** The curve of a lot's valid bids, given all of its rows. It goes on below the reserve. A bid for a whole lot counts as 1 MW. */
     public static Demand demand(List<RevealedRow> rows) {
         List<RevealedRow> valid = rows.stream()
-                .filter(row -> row.megawatts.isPresent() && (row.status == Status.WON || row.status == Status.LOST))
+                .filter(row -> row.status == Status.WON || row.status == Status.LOST)
                 .toList();
         return Demand.of(new Asks(
                 valid.stream()
                         .mapToLong(row -> row.amount.orElseThrow().cents())
                         .toArray(),
                 valid.stream()
-                        .mapToInt(row -> row.megawatts.orElseThrow().quantity())
+                        .mapToInt(row -> row.megawatts.map(Megawatts::quantity).orElse(1))
                         .toArray()));
     }
 }

@@ -1,6 +1,7 @@
 package gavel.protocol.tally;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Listing;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Auction;
@@ -8,6 +9,7 @@ import gavel.protocol.ledger.Bidders;
 import gavel.protocol.legacy.ChainStandings;
 import gavel.protocol.market.Collateral;
 import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
  * Immutable once made. This class judges the signatures, and a subclass applies the rules that the auction was listed under.
  */
 public abstract class Standings {
+    private static final Domain PAGE_SALT = new Domain("page-salt");
     private static final int NOBODY = -1;
     private static final Standing[] STANDINGS = Standing.values();
 
@@ -27,6 +30,7 @@ public abstract class Standings {
     private final Listing listing;
     private final boolean hasCreditLimit;
     private final Bidders bidders;
+    private final Ciphertext firstReserve;
     private final int shard;
     private final int[] accountsByKey;
 
@@ -40,6 +44,7 @@ public abstract class Standings {
         this.listing = auction.listing();
         this.hasCreditLimit = listing.market().collateral() == Collateral.LIMIT;
         this.bidders = auction.bidders();
+        this.firstReserve = auction.reserves().getFirst();
         this.shard = shard;
         this.accountsByKey = IntStream.range(0, cut.keyCount())
                 .map(key -> ownerOf(cut.keyWithNumber(key)))
@@ -109,6 +114,14 @@ public abstract class Standings {
 
     final Listing listing() {
         return listing;
+    }
+
+    /**
+     * A page's salt, if the auction is confidential. All validators and the audit must find the same, and no trader may. So it hashes a
+     * sealed reserve, which is random and is only in the log.
+     */
+    final Optional<Digest> salt(int leaf) {
+        return listing.isConfidential() ? Optional.of(PAGE_SALT.hash(firstReserve, shard, leaf)) : Optional.empty();
     }
 
     /** If so, deposits mean nothing, and {@link Credit} judges the funds once the amounts are known. */

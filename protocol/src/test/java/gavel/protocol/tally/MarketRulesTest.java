@@ -145,7 +145,7 @@ class MarketRulesTest {
 
     private Tallied tally() {
         OpenedCut cut = day.open(0, day.cut(0, entries, 1, 3, random, _ -> {}), 2);
-        PerLot cleared = Clearing.ofAll(day.auction.listing(), reserves, List.of(cut));
+        PerLot cleared = Clearing.ofAll(day.auction, reserves, List.of(cut));
         Revealed rows = cut.reveal(cleared);
         return new Tallied(Result.merge(day.auction, reserves, cleared, List.of(rows.tally())), rows);
     }

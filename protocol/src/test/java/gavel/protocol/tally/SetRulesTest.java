@@ -218,7 +218,7 @@ class SetRulesTest {
         Listing listing = day.auction.listing();
         OpenedCut cut = open(List.of(
                 morning, second, first, single(1, 1, 0, 50), commit, single(1, 2, 0, 20), member(2, TAG, 0, 1, 60)));
-        PerLot cleared = Clearing.ofAll(listing, new long[1], List.of(cut));
+        PerLot cleared = Clearing.ofAll(day.auction, new long[1], List.of(cut));
         Revealed revealed = cut.reveal(cleared);
         ProvedLot lot = MadeUpDay.lot(Result.merge(day.auction, new long[1], cleared, List.of(revealed.tally())), 0);
         Vectors vectors = new Vectors(

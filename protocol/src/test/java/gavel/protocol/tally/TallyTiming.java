@@ -6,6 +6,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
@@ -32,7 +33,7 @@ import java.util.stream.LongStream;
 /**
  * Gives one thread's processor time for each step in the tally of a standard day. The first round is that of a validator
  * that has had no time to warm up, which is why this is not a JMH benchmark. The argument is one of the {@link Shape}s,
- * and {@code -Dscale=4} gives four times the bids and lots.
+ * and {@code -Dscale=4} gives four times the bids and lots. {@code -Dconfidential=true} lists it as confidential.
  */
 public final class TallyTiming {
     private static final int SCALE = Integer.getInteger("scale", 1);
@@ -74,7 +75,10 @@ public final class TallyTiming {
         SplittableRandom random = new SplittableRandom();
         MadeUpDay day = new MadeUpDay(
                 1,
-                new MarketRules(Ties.EQUAL, shape == Shape.CREDIT_LIMIT ? Collateral.LIMIT : Collateral.DEPOSIT),
+                new MarketRules(
+                        Ties.EQUAL,
+                        shape == Shape.CREDIT_LIMIT ? Collateral.LIMIT : Collateral.DEPOSIT,
+                        Boolean.getBoolean("confidential") ? Disclosure.CONFIDENTIAL : Disclosure.PUBLIC),
                 IntStream.range(0, LOTS)
                         .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
                         .map(lot -> divisible ? lot.with(Product.megawatts(800, 15)) : lot)
@@ -114,7 +118,12 @@ public final class TallyTiming {
             PerLot prices = timed("prices", () -> decide(day, bids, Clearing.Pass.PRICES, PerLot.NOTHING));
             PerLot cleared = timed("margins", () -> decide(day, bids, Clearing.Pass.MARGINS, prices));
             List<OpenedPages> opened = timed("amounts", () -> inParts(part -> bids.open(cleared, part)));
-            Revealed revealed = timed("tally", () -> new Revealed(opened));
+            PerLot bulletins = timed(
+                    "bulletins",
+                    () -> day.auction.listing().isConfidential()
+                            ? decide(day, bids, Clearing.Pass.BULLETINS, cleared)
+                            : PerLot.NOTHING);
+            Revealed revealed = timed("tally", () -> new Revealed(opened, bulletins));
             timed(
                     "result",
                     () -> Result.merge(day.auction, new long[LOTS], cleared, List.of(revealed.tally()))
@@ -132,7 +141,7 @@ public final class TallyTiming {
     }
 
     private static PerLot decide(MadeUpDay day, OpenedCut bids, Clearing.Pass pass, PerLot before) {
-        Clearing clearing = new Clearing(day.auction.listing(), 1, pass, before);
+        Clearing clearing = new Clearing(day.auction, 1, pass, before);
         return clearing.decide(
                 List.of(PerLot.concat(inParts(part -> bids.report(clearing, part)))), new long[LOTS], 0, 1);
     }

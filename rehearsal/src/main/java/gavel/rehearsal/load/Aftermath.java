@@ -10,6 +10,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow.Megawatts;
@@ -52,6 +53,7 @@ final class Aftermath {
     private static final Set<String> CERTAIN = Set.of(Words.of(Reason.BAD_SIGNATURE), Words.of(Reason.BAD_PROOF));
 
     private final Client client;
+    private final SigningKey exchange;
     private final Reader reader;
     private final Slice slice;
     private final Traders traders;
@@ -60,9 +62,10 @@ final class Aftermath {
     private final Set<String> otherNames = new HashSet<>();
     private final Set<Integer> shards = new TreeSet<>();
 
-    Aftermath(Client client, Slice slice, Traders traders, DayClock clock) {
+    Aftermath(Client client, SigningKey exchange, Slice slice, Traders traders, DayClock clock) {
         this.client = client;
-        this.reader = client.reader();
+        this.exchange = exchange;
+        this.reader = client.reader().as(exchange);
         this.slice = slice;
         this.traders = traders;
         this.clock = clock;
@@ -92,7 +95,7 @@ final class Aftermath {
                             Entries.concat(positions.stream().map(sealed::sent).toList());
                     // Asked by slot alone, a reader would go on to every other shard.
                     Bidding bidding = client.bidding(result.auction(), clock.closeNs(), shard);
-                    read("the fates of slots", bidding.fates(result.result().summary(), entries), READ_WITHIN)
+                    read("the fates of slots", bidding.fates(result.result().summary(), entries, exchange), READ_WITHIN)
                             .ifPresent(fates -> {
                                 for (int i = 0; i < fates.size(); i++) {
                                     answers.set(
@@ -134,8 +137,28 @@ final class Aftermath {
         return List.copyOf(rows);
     }
 
+    /**
+     * Reads one lot of a confidential auction as a stranger. The record has no place for what that shows, so a leak or a false
+     * bulletin ends the rehearsal.
+     */
+    void requireConfidential(Digest auction, int position) {
+        Reader stranger = client.reader();
+        read("a lot", reader.lot(auction, position), READ_WITHIN).ifPresent(lot -> {
+            var matches = stranger.bulletin(lot)
+                    .thenCombine(reader.rows(lot), (shown, rows) -> shown.equals(Bulletin.of(rows)));
+            if (!read("a bulletin", matches, READ_WITHIN).orElse(false)) {
+                throw new IllegalStateException(lot.result().lot() + " has no bulletin that matches its rows");
+            }
+            if (read("a refusal", stranger.rows(lot).handle((_, failure) -> failure == null), READ_WITHIN)
+                    .orElse(false)) {
+                throw new IllegalStateException(
+                        "a stranger has read the rows of " + lot.result().lot());
+            }
+        });
+    }
+
     /** The balances once the auction is settled, or as they stand if it has no result. */
-    List<BalanceRow> balances(SigningKey exchange, Optional<CertifiedResult> result, Map<String, Long> earlierCharges) {
+    List<BalanceRow> balances(Optional<CertifiedResult> result, Map<String, Long> earlierCharges) {
         Optional<Digest> settled = result.flatMap(
                         known -> read("the settlement", reader.end(known.auction()), SETTLED_WITHIN))
                 .map(AuctionInfo::id);

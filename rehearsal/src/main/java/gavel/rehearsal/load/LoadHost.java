@@ -200,15 +200,18 @@ public final class LoadHost implements AutoCloseable {
             Optional<CertifiedResult> result = watch.result();
             List<ReadRow> readRows = reads.finish();
             List<HistoryRow> history = replay.history();
-            Aftermath after = new Aftermath(observer.client(), slice(), traders, clock);
+            Aftermath after = new Aftermath(observer.client(), exchange, slice(), traders, clock);
             List<HistoryRow> answers = result.map(known -> after.finalAnswers(history, sealed, known))
                     .orElse(history);
             Thread.sleep(count > 1 && index < cluster.size() ? COURTESY_MS : 0);
+            if (listing.isConfidential() && result.isPresent()) {
+                after.requireConfidential(
+                        result.get().auction(), index % listing.lots().size());
+            }
             // Bidders that dialled round the day's faults may hold every file that this process can open.
             clientOfAccount.values().stream().distinct().forEach(Client::close);
             // Balances come a page to a round trip, which leaves the processor to the revealed set.
-            FutureTask<List<BalanceRow>> balances =
-                    new FutureTask<>(() -> after.balances(exchange, result, earlierCharges));
+            FutureTask<List<BalanceRow>> balances = new FutureTask<>(() -> after.balances(result, earlierCharges));
             Thread.startVirtualThread(balances);
             return new DayRecord(
                     answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);

@@ -1,6 +1,7 @@
 package gavel.rehearsal.workload;
 
 import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Ties;
 import gavel.rehearsal.files.JsonFiles;
@@ -22,7 +23,8 @@ public record Day(
         @Nullable Recipe recipe,
         @Nullable String noisyAccount,
         @Nullable Ties ties,
-        @Nullable Collateral collateral) {
+        @Nullable Collateral collateral,
+        @Nullable Disclosure disclosure) {
     public static final int VERSION = 1;
     static final long MAX_SPAN_MS = 86_400_000;
 
@@ -50,13 +52,14 @@ public record Day(
             long endsMs,
             @Nullable Recipe recipe,
             @Nullable String noisyAccount) {
-        this(version, validators, threshold, opensMs, endsMs, recipe, noisyAccount, null, null);
+        this(version, validators, threshold, opensMs, endsMs, recipe, noisyAccount, null, null, null);
     }
 
     public MarketRules market() {
         return new MarketRules(
                 Objects.requireNonNullElse(ties, Ties.EARLIEST),
-                Objects.requireNonNullElse(collateral, Collateral.DEPOSIT));
+                Objects.requireNonNullElse(collateral, Collateral.DEPOSIT),
+                Objects.requireNonNullElse(disclosure, Disclosure.PUBLIC));
     }
 
     /** Two thirds, rounded up: 14 of 21. */

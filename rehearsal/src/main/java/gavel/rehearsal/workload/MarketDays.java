@@ -107,7 +107,8 @@ public final class MarketDays {
                 null,
                 old.noisyAccount(),
                 ties,
-                collateral);
+                collateral,
+                whole.day().disclosure());
     }
 
     private static List<LotRow> lots(Workload whole, int[] standingBids) {

@@ -32,6 +32,16 @@ class SimulationTest {
     }
 
     @Test
+    void everyInvariantHoldsOnTheFirstConfidentialDays() throws InterruptedException {
+        Sweep.Summary summary =
+                Sweep.run(Simulation::run, 84, 5, Runtime.getRuntime().availableProcessors(), () -> true, _ -> {});
+
+        assertThat(summary.failures()).isEmpty();
+        assertThat(summary.shardedDays()).isPositive();
+        assertThat(summary.counts().settled()).isPositive();
+    }
+
+    @Test
     void aSeedReplaysByteForByteWhetherOrNotItIsTraced() {
         for (long seed = 2; seed <= 5; seed++) {
             List<String> trace = new ArrayList<>();

@@ -2,26 +2,30 @@ package gavel.rehearsal.sim.cast;
 
 import gavel.protocol.Listing;
 import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.List;
 
-/** Makes every third day a market for megawatts, with sets. It has dice of its own, so that it changes no other day. */
+/** Makes every third day a market for megawatts, with sets, and ten days in each hundred confidential. It has dice of its own, so that it changes no other day. */
 public final class Capacity {
     private final boolean forSale;
+    private final Disclosure disclosure;
     private final Dice dice;
 
     public Capacity(long seed) {
         this.forSale = seed % 3 == 2;
+        this.disclosure = seed % 100 >= 84 && seed % 100 < 94 ? Disclosure.CONFIDENTIAL : Disclosure.PUBLIC;
         this.dice = new Dice(~seed);
     }
 
     MarketRules rules() {
         return forSale
-                ? new MarketRules(dice.pick(List.of(Ties.values())), dice.pick(List.of(Collateral.values())))
-                : MarketRules.DEFAULT;
+                ? new MarketRules(
+                        dice.pick(List.of(Ties.values())), dice.pick(List.of(Collateral.values())), disclosure)
+                : new MarketRules(Ties.EARLIEST, Collateral.DEPOSIT, disclosure);
     }
 
     /** The offers reach from less than any tie to more than all ask for, and the minutes make charges round. */

@@ -14,10 +14,12 @@ import gavel.core.message.BiddingMessage;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
+import gavel.protocol.Money;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.StampedBatch;
-import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.Bulletin;
+import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
@@ -38,7 +40,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +180,11 @@ public final class AuctionWatch {
                                                 .equals(Optional.of(row))
                                 : row == null && fate instanceof SlotFate.Excluded,
                         () -> machine + " says " + fate + " of " + bid + ", whose row is " + row);
+                if (sale.listing().isConfidential() && fate instanceof SlotFate.Included(var proof)) {
+                    ANSWERS_VERIFY.require(
+                            proof.page().salt().flatMap(ProvedPage.Salt::place).isPresent(),
+                            () -> machine + " proves " + bid + " with more than its own row");
+                }
             }
         }
     }
@@ -310,8 +320,13 @@ public final class AuctionWatch {
         List<RevealedRow> rows = new ArrayList<>();
         for (ProvedPage page : pages) {
             ANSWERS_VERIFY.require(page.isUnder(published.summary()), () -> machine + " serves a page with no proof");
-            LotResult lot = published.result().result().lots().get(page.page().lot());
-            rows.addAll(page.rows(lot));
+            if (page.page().bulletin().isEmpty()) {
+                rows.addAll(page.rows(
+                        published.result().result().lots().get(page.page().lot())));
+            }
+        }
+        if (sale.listing().isConfidential() && machine.peer().shard() == 0) {
+            IntStream.range(0, published.lots()).forEach(lot -> readBulletin(published.lot(lot), pages));
         }
         for (RevealedRow row : rows) {
             if (STANDING.contains(row.status())) {
@@ -322,6 +337,34 @@ public final class AuctionWatch {
                             row.amount().isEmpty() || !model().isBarred(bid), () -> machine + " publishes " + row));
         }
         requireSame(machine + "'s rows of " + sale, model().rows(machine.peer().shard()), rows);
+    }
+
+    private void readBulletin(ProvedLot lot, List<ProvedPage> pages) {
+        SortedMap<Money, Long> curve = new TreeMap<>(Comparator.reverseOrder());
+        Set<String> winners = new TreeSet<>();
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            for (RevealedRow row : model().rows(shard)) {
+                boolean won = row.status() == Status.WON;
+                if (row.lot().equals(lot.result().lot()) && (won || row.status() == Status.LOST)) {
+                    long mw =
+                            row.megawatts().map(RevealedRow.Megawatts::quantity).orElse(1);
+                    curve.merge(row.amount().orElseThrow(), mw, Long::sum);
+                    winners.addAll(won ? List.of(row.account()) : List.of());
+                }
+            }
+        }
+        Bulletin served = Bulletin.read(
+                lot.result(),
+                pages.stream()
+                        .filter(page -> page.page().lot() == Bulletin.pagesLot(lot))
+                        .toList());
+        requireSame("the winners of " + lot.result().lot(), List.copyOf(winners), served.winners());
+        requireSame(
+                "the curve of " + lot.result().lot(),
+                curve.entrySet().stream()
+                        .map(step -> new Bulletin.Step(step.getKey(), step.getValue()))
+                        .toList(),
+                served.curve());
     }
 
     /** These follow from the model too. They say what a trader relies on, so they hold the model to it as well. */

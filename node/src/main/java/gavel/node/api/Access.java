@@ -1,0 +1,204 @@
+package gavel.node.api;
+
+import gavel.protocol.Listing;
+import gavel.protocol.Names;
+import gavel.protocol.api.Pass;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Refusal;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Decides who may read what. Every request passes {@link #admit} before its route starts. */
+final class Access {
+    private static final int CATCH_UP_MS = 3_000;
+
+    /** Whom a route is for. */
+    enum Audience {
+        /** The exchange's pass alone. A route that names no audience has this one. */
+        EXCHANGE,
+
+        /** The same with {@link Pass#EXPORT_LIFE}, but anyone if the path names a public auction. */
+        AUDITOR,
+
+        /** The pass of the account that the path names, or the exchange's. */
+        ACCOUNT,
+
+        /** The body shows whose entries are meant, so the route reads that and then asks {@link Access#viewer} or {@link KeyRights}. */
+        OWNER,
+
+        /** It tells nothing of any account's bids or money, unless the request shows that its sender knows the entry. */
+        ANYONE
+    }
+
+    /** What a listing says of access. */
+    private record Terms(boolean confidential, long closeNs) {
+        Terms(Listing listing) {
+            this(listing.isConfidential(), listing.closeNs());
+        }
+    }
+
+    private final Backend backend;
+    private final AuctionRoutes auctions;
+
+    /** Only of listed auctions, since a listing is too large to decode for each request. */
+    private final Map<Digest, Terms> known = new ConcurrentHashMap<>();
+
+    Access(Backend backend, AuctionRoutes auctions) {
+        this.backend = backend;
+        this.auctions = auctions;
+    }
+
+    /** Runs {@code route} on the request's loop if the reader belongs to the audience, and otherwise fails the request. */
+    void admit(Audience audience, Request request, Runnable route) {
+        Runnable start = () -> request.onLoop(route);
+        switch (audience) {
+            case ANYONE, OWNER -> route.run();
+            case ACCOUNT -> asAccount(request, start);
+            case EXCHANGE -> asExchange(request, pass(request, ""), Pass.LIFE, start);
+            case AUDITOR -> asAuditor(request, start);
+        }
+    }
+
+    /** Gives {@code step}, on any thread, the test of whether the reader may see the rows that name an account. */
+    void viewer(Request request, Consumer<Predicate<String>> step) {
+        unlessPublic(
+                request,
+                () -> step.accept(_ -> true),
+                (pass, _) -> check(request, pass, Pass.LIFE, () -> {
+                    if (isExchange(pass)) {
+                        step.accept(_ -> true);
+                        return;
+                    }
+                    refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
+                    String own =
+                            backend.ledger().account(pass.key()).orElseThrow().name();
+                    // A row with no name has no amount either. It may be the reader's, under a key that this auction
+                    // does not take.
+                    step.accept(account -> account.equals(own) || account.isEmpty());
+                }));
+    }
+
+    private void asAuditor(Request request, Runnable step) {
+        if (!request.namesAuction()) {
+            asExchange(request, pass(request, ""), Pass.EXPORT_LIFE, step);
+            return;
+        }
+        // The longer life is for finishing an export, so it reaches no auction that closed after the pass was signed.
+        unlessPublic(
+                request,
+                step,
+                (pass, terms) -> asExchange(
+                        request, pass, terms.closeNs() <= pass.timeNs() ? Pass.EXPORT_LIFE : Pass.LIFE, step));
+    }
+
+    private void asAccount(Request request, Runnable step) {
+        String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        backend.requireHere(name);
+        Pass pass = pass(request, "");
+        check(request, pass, Pass.LIFE, () -> {
+            if (!isExchange(pass)) {
+                refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
+            }
+            step.run();
+        });
+    }
+
+    private void asExchange(Request request, Pass pass, Duration life, Runnable step) {
+        check(request, pass, life, () -> {
+            if (!isExchange(pass)) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this");
+            }
+            step.run();
+        });
+    }
+
+    /** Runs {@code open} for a public auction. For any other, {@code confidential} gets a pass that it has yet to check. */
+    private void unlessPublic(Request request, Runnable open, BiConsumer<Pass, Terms> confidential) {
+        withTerms(request, terms -> {
+            if (terms.confidential()) {
+                confidential.accept(pass(request, "the auction is confidential, and "), terms);
+            } else {
+                open.run();
+            }
+        });
+    }
+
+    private void withTerms(Request request, Consumer<Terms> step) {
+        Digest auction = request.auction();
+        if (known.get(auction) instanceof Terms terms) {
+            step.accept(terms);
+            return;
+        }
+        Runnable fromLedger = () -> step.accept(backend.ledger()
+                .auction(auction)
+                .map(Auction::listing)
+                .map(Terms::new)
+                .orElseThrow(AuctionRoutes::lacksListing));
+        backend.quickly(
+                request,
+                () -> stored(auction).ifPresentOrElse(step, () -> auctions.onceListed(request, auction, fromLedger)));
+    }
+
+    /** A new disk gets an auction's rows long before its listing, and the signed rows have salts only if it is confidential. */
+    private Optional<Terms> stored(Digest auction) {
+        Optional<Terms> listed = Optional.ofNullable(known.get(auction))
+                .or(() -> backend.validator().log().archive().listing(auction).map(Terms::new));
+        listed.ifPresent(terms -> known.put(auction, terms));
+        return listed.or(() -> backend.validator()
+                .results()
+                .pages(auction, 0, 0, 0, 1)
+                .map(first -> new Terms(first.getFirst().salt().isPresent(), Long.MAX_VALUE)));
+    }
+
+    private static Pass pass(Request request, String why) {
+        String header = request.incoming()
+                .authorization()
+                .orElseThrow(() -> new Problem(Problem.Kind.UNAUTHORIZED, why + "there is no Authorization header"));
+        return Request.parse("the Authorization header", () -> Pass.parse(header));
+    }
+
+    /** Runs {@code step} on the core's thread with a current ledger, if the pass is signed and in date. */
+    private void check(Request request, Pass pass, Duration life, Runnable step) {
+        Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
+        backend.checkSignature(request, () -> {
+            if (!pass.verify(backend.cluster())) {
+                throw new Problem(Problem.Kind.UNAUTHORIZED, "the pass is not signed for this cluster");
+            }
+            CurrentLedger.readWhen(backend, request, () -> hasApplied(after), CATCH_UP_MS, () -> {
+                if (!pass.isCurrent(backend.validator().self().host().wallNs(), life)) {
+                    throw new Problem(
+                            Problem.Kind.UNAUTHORIZED,
+                            "the pass is dated more than " + Pass.LIFE.toMinutes()
+                                    + " minutes from the validator's time");
+                }
+                if (backend.ledger().awaitsInheritance()) {
+                    throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
+                }
+                if (!hasApplied(after)) {
+                    throw new Problem(Problem.Kind.NOT_READY, "that auction has not ended here");
+                }
+                step.run();
+            });
+        });
+    }
+
+    private boolean hasApplied(Optional<Digest> endOf) {
+        return endOf.map(auction -> backend.ledger().ended(auction).isPresent()).orElse(true);
+    }
+
+    private boolean isExchange(Pass pass) {
+        return pass.key().equals(backend.cluster().roster().exchange());
+    }
+
+    private static void refuse(Optional<Problem> objection) {
+        if (objection.isPresent()) {
+            throw objection.get();
+        }
+    }
+}
