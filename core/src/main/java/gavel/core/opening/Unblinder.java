@@ -42,8 +42,8 @@ final class Unblinder {
 
     private record Preparation(ChunkId chunk) {}
 
-    /** Made for the heads that the chunk had then. */
-    private record Ready(Places needless, Unblinding unblinding) {}
+    /** Made for the combination and the heads that the chunk had then. A bar can change the first alone. */
+    private record Ready(Locked locked, Places needless, Unblinding unblinding) {}
 
     private record Unblinded(Elements keys, OpenedHeads heads, Signature endorsement) {}
 
@@ -145,7 +145,8 @@ final class Unblinder {
 
     private Optional<Unblinding> ready(ChunkState state) {
         return Optional.ofNullable(prepared.get(state.id))
-                .filter(ready -> ready.needless().equals(parts.heads().needless(state.id)))
+                .filter(ready -> ready.locked().equals(state.stage())
+                        && ready.needless().equals(parts.heads().needless(state.id)))
                 .map(Ready::unblinding);
     }
 
@@ -167,7 +168,7 @@ final class Unblinder {
                 },
                 made -> {
                     if (state.stage().equals(locked)) {
-                        prepared.put(state.id, new Ready(needless, made));
+                        prepared.put(state.id, new Ready(locked, needless, made));
                     }
                 });
     }
