@@ -26,13 +26,9 @@ export function merkleRoot(leaves: Hex[]): Hex {
   return hash("root", int.encode(leaves.length), level[0] ?? ZERO_DIGEST);
 }
 
-export const leadsTo = (path: Path, leaf: Hex | undefined, root: Hex | undefined): boolean =>
-  leaf !== undefined && root !== undefined && rootOf(path, leaf) === root;
-
-/** Nothing if the path has the wrong length. */
-export function rootOf({ index, count, siblings }: Path, leaf: Hex): Hex | undefined {
+export function leadsTo({ index, count, siblings }: Path, leaf: Hex, root: Hex | undefined): boolean {
   if (index < 0 || index >= count) {
-    return undefined;
+    return false;
   }
   let node = leaf;
   let used = 0;
@@ -40,10 +36,10 @@ export function rootOf({ index, count, siblings }: Path, leaf: Hex): Hex | undef
     if ((at ^ 1) <= last) {
       const sibling = siblings[used++];
       if (sibling === undefined) {
-        return undefined;
+        return false;
       }
       node = at % 2 === 0 ? hash("node", node, sibling) : hash("node", sibling, node);
     }
   }
-  return used === siblings.length ? hash("root", int.encode(count), node) : undefined;
+  return used === siblings.length && hash("root", int.encode(count), node) === root;
 }

@@ -23,26 +23,10 @@ public record Asks(long[] pricesCents, int[] mws) {
 
     /** The bids' positions, the dearest first, and equal ones in their own order. */
     int[] dearestFirst() {
-        long[] rising = distinct(pricesCents);
-        long[] keys = new long[count()];
-        for (int bid = 0; bid < keys.length; bid++) {
-            long dearerPrices = rising.length - 1L - Arrays.binarySearch(rising, pricesCents[bid]);
-            keys[bid] = dearerPrices << Integer.SIZE | bid;
+        long[] shortfalls = new long[count()];
+        for (int bid = 0; bid < shortfalls.length; bid++) {
+            shortfalls[bid] = Long.MAX_VALUE - pricesCents[bid];
         }
-        Arrays.sort(keys);
-        return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
-    }
-
-    /** Each price once, rising. A stream's {@code distinct} would box them all. */
-    static long[] distinct(long[] pricesCents) {
-        long[] sorted = pricesCents.clone();
-        Arrays.sort(sorted);
-        int count = 0;
-        for (long price : sorted) {
-            if (count == 0 || sorted[count - 1] != price) {
-                sorted[count++] = price;
-            }
-        }
-        return Arrays.copyOf(sorted, count);
+        return RadixOrder.rising(shortfalls);
     }
 }

@@ -75,11 +75,15 @@ public record Demand(long[] pricesCents, long[] mws) {
     }
 
     private static Demand total(long[] pricesCents, IntToLongFunction mw) {
-        long[] rising = Asks.distinct(pricesCents);
+        long[] rising = new long[pricesCents.length];
         long[] mws = new long[rising.length];
-        for (int at = 0; at < pricesCents.length; at++) {
-            mws[Arrays.binarySearch(rising, pricesCents[at])] += mw.applyAsLong(at);
+        int count = 0;
+        for (int at : RadixOrder.rising(pricesCents)) {
+            if (count == 0 || rising[count - 1] != pricesCents[at]) {
+                rising[count++] = pricesCents[at];
+            }
+            mws[count - 1] += mw.applyAsLong(at);
         }
-        return new Demand(rising, mws);
+        return new Demand(Arrays.copyOf(rising, count), Arrays.copyOf(mws, count));
     }
 }

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.market.RadixOrder;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
@@ -12,61 +13,78 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
-/** Holds one shard's accounts to the {@link CreditLimit}. Safe from any thread. */
+/** Holds one group of a shard's accounts to the {@link CreditLimit}. A bid goes by its position in the group. */
 final class Credit {
     private final Contents contents;
-    private final Standings standings;
-    private final Register register;
-    private final List<Listing.Lot> lots;
+    private final long[] words;
     private final List<Optional<Delivery>> deliveries;
 
-    Credit(Contents contents) {
+    /** @param words as {@link ExposedBids#ofGroup} gives them */
+    Credit(Contents contents, long[] words) {
         this.contents = contents;
-        this.standings = contents.standings;
-        this.register = standings.register();
-        this.lots = standings.listing().lots();
-        this.deliveries = lots.stream().map(Listing.Lot::delivery).toList();
+        this.words = words;
+this.deliveries = contents.standings.listing().lots().stream().map(Listing.Lot::delivery).toList();
     }
 
-    /** The bids under this key that its account's funds do not cover. */
-    IntStream unfunded(int key) {
-        int[] bids =
-                Arrays.stream(register.slotsOfKey(key)).filter(this::isExposed).toArray();
-        OptionalLong limitCents = judge(key, bids).mapToLong(contents::cents).max();
-        if (limitCents.isEmpty()) {
-            return IntStream.empty();
+    /** The slots of the bids that their accounts' funds do not cover. */
+    int[] unfunded() {
+        long[] keys = new long[words.length / ExposedBids.WORDS];
+        Arrays.setAll(keys, bid -> word(bid, ExposedBids.KEY_AND_SLOT) >>> Integer.SIZE);
+        int[] byKey = RadixOrder.rising(keys);
+        IntStream.Builder slots = IntStream.builder();
+        for (int from = 0, to = 0; from < keys.length; from = to) {
+            while (to < keys.length && keys[byKey[to]] == keys[byKey[from]]) {
+                to++;
+            }
+            Money funds = new Money(contents.standings.fundsCents((int) keys[byKey[from]]));
+            for (int bid : unfunded(funds, Arrays.copyOfRange(byKey, from, to))) {
+                slots.add(slot(bid));
+            }
         }
-        // Ranks are dear to look up, and matter only at the one amount where the funds run out.
-        int[] tied = Arrays.stream(bids)
-                .filter(bid -> contents.cents(bid) == limitCents.getAsLong())
-                .toArray();
-        return judge(
-                key,
-                IntStream.concat(
-                                Arrays.stream(contents.tieOrder(tied)).map(at -> tied[at]),
-                                Arrays.stream(bids).filter(bid -> contents.cents(bid) != limitCents.getAsLong()))
-                        .toArray());
+        return slots.build().toArray();
     }
 
-    private boolean isExposed(int slot) {
-        return standings.standing(slot) == Standing.FUNDED
-                && contents.cents(slot) != Amounts.UNOPENABLE
-                && lots.get(register.lot(slot)).takes(contents.mw(slot));
+    /** Ranks are dear to look up, and matter only at the one amount where the funds run out. */
+    private int[] unfunded(Money funds, int[] bids) {
+        int[] unranked = judge(funds, bids);
+        OptionalLong limitCents = Arrays.stream(unranked).mapToLong(this::cents).max();
+        int[] places = IntStream.range(0, limitCents.isPresent() ? bids.length : 0)
+                .filter(at -> cents(bids[at]) == limitCents.getAsLong())
+                .toArray();
+        if (places.length < 2) {
+            return unranked;
+        }
+        int[] order = contents.tieOrder(Arrays.stream(places).map(at -> slot(bids[at])).toArray());
+        int[] ranked = bids.clone();
+        for (int i = 0; i < places.length; i++) {
+            ranked[places[i]] = bids[places[order[i]]];
+        }
+        return judge(funds, ranked);
     }
 
     /** Those that are unfunded, if equal bids rank in this order. */
-    private IntStream judge(int key, int[] bids) {
+    private int[] judge(Money funds, int[] bids) {
         long[] cents = new long[bids.length];
         int[] mws = new int[bids.length];
-        int[] onLots = new int[bids.length];
+        int[] lots = new int[bids.length];
         for (int at = 0; at < bids.length; at++) {
-            cents[at] = contents.cents(bids[at]);
-            mws[at] = Math.max(1, contents.mw(bids[at]));
-            onLots[at] = register.lot(bids[at]);
+            long lotAndMw = word(bids[at], ExposedBids.LOT_AND_MW);
+            cents[at] = cents(bids[at]);
+            mws[at] = Math.max(1, (int) lotAndMw);
+            lots[at] = (int) (lotAndMw >>> Integer.SIZE);
         }
-        return CreditLimit.judge(new Money(standings.fundsCents(key)), new Asks(cents, mws), onLots, deliveries::get)
-                .unfunded()
-                .stream()
-                .map(at -> bids[at]);
+        return CreditLimit.judge(funds, new Asks(cents, mws), lots, deliveries::get).unfunded().stream().map(at -> bids[at]).toArray();
+    }
+
+    private long cents(int bid) {
+        return word(bid, ExposedBids.CENTS);
+    }
+
+    private int slot(int bid) {
+        return (int) word(bid, ExposedBids.KEY_AND_SLOT);
+    }
+
+    private long word(int bid, int which) {
+        return words[bid * ExposedBids.WORDS + which];
     }
 }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * One shard's pages with what their bids hid. Each step comes in {@link #parts}, of which any number of threads may each do
- * one. In order, they are {@link #overLimit} if it {@link #hasCreditLimit}, a {@link #report} for each pass of the
+ * one. In order, they are {@link #exposed} and {@link #overLimit} if it {@link #hasCreditLimit}, a {@link #report} for each pass of the
  * clearing, and {@link #open}. Immutable.
  */
 public final class OpenedCut {
@@ -32,7 +32,11 @@ public final class OpenedCut {
     public static OpenedCut of(Standings standings, Opened opened, int parts) {
         Paging paging = new Paging(standings);
         OpenedCut cut = new OpenedCut(inParallel(parts, part -> paging.hash(part, parts)), opened);
-        return cut.hasCreditLimit() ? cut.without(inParallel(parts, cut::overLimit)) : cut;
+        if (!cut.hasCreditLimit()) {
+            return cut;
+        }
+        List<ExposedBids> exposed = inParallel(parts, cut::exposed);
+        return cut.without(inParallel(parts, part -> cut.overLimit(exposed, part)));
     }
 
     public int parts() {
@@ -43,13 +47,13 @@ public final class OpenedCut {
         return contents.standings.hasCreditLimit();
     }
 
-    /** The bids of some of the accounts that their funds do not cover. */
-    public int[] overLimit(int part) {
-        return contents.standings
-                .accountKeys()
-                .filter(key -> key % parts() == part)
-                .flatMap(new Credit(contents)::unfunded)
-                .toArray();
+    public ExposedBids exposed(int part) {
+        return new ExposedBids(runs.get(part), contents, parts());
+    }
+
+    /** The bids of some of the accounts that their funds do not cover, given every part of {@link #exposed}. */
+    public int[] overLimit(List<ExposedBids> exposed, int part) {
+        return new Credit(contents, ExposedBids.ofGroup(exposed, part)).unfunded();
     }
 
     /** The cut in which what every part of {@link #overLimit} gave is unfunded. */

@@ -387,7 +387,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),
             bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
-                    .in("protocol.tally.Credit", "limitCents.isEmpty()", "key >= 0"),
+                    .in("protocol.tally.Credit", "slots.add(slot(bid));", ""),
             bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 26)
                     .on("megawatts")
                     .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
