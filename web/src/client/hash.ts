@@ -26,8 +26,8 @@ export function merkleRoot(leaves: Hex[]): Hex {
   return hash("root", int.encode(leaves.length), level[0] ?? ZERO_DIGEST);
 }
 
-export function leadsTo({ index, count, siblings }: Path, leaf: Hex, root: Hex | undefined): boolean {
-  if (index < 0 || index >= count) {
+export function leadsTo({ index, count, siblings }: Path, leaf: Hex | undefined, root: Hex | undefined): boolean {
+  if (leaf === undefined || index < 0 || index >= count) {
     return false;
   }
   let node = leaf;

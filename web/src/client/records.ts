@@ -222,7 +222,7 @@ export type Verdict = Value<typeof Verdict>;
 
 export const ProvedPage = record({
   page: Page,
-  salt: added(record({ secret: Digest, place: optional(Path) })),
+  salt: added(record({ secret: Digest, leaves: optional(bytes) })),
   amounts: bytes,
   verdicts: added(bytes),
   path: Path,

@@ -1,8 +1,9 @@
 /** Each function returns what a proof shows, or throws `Invalid`. */
+import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Cluster } from "./cluster.ts";
 import { check, decode, type Hex, int, long } from "./codec.ts";
 import type { Entry } from "./entry.ts";
-import { hash, leadsTo, merkleRoot, rootOf } from "./hash.ts";
+import { hash, leadsTo, merkleRoot } from "./hash.ts";
 import type { Certificate, CertifiedResult, ProvedLot, ProvedPage, Rank, Receipt } from "./records.ts";
 import { BatchHeader, LotResult, Page, Row, Summary, Verdict } from "./records.ts";
 
@@ -91,9 +92,11 @@ export function pageLeaf({ page, salt, amounts, verdicts = Uint8Array.of() }: Pr
     return hash("page", hash("page-rows", Page.encode(page)), amounts, verdicts);
   }
   const [row, ...others] = page.rows;
-  return row && others.length === 0 && salt.place
-    ? rootOf(salt.place, hash("salted-row", salt.secret, int.encode(page.lot), Row.encode(row), amounts, verdicts))
-    : undefined;
+  if (!row || others.length > 0 || !salt.leaves) {
+    return undefined;
+  }
+  const own = hash("salted-row", salt.secret, int.encode(page.lot), Row.encode(row), amounts, verdicts);
+  return bytesToHex(salt.leaves).match(/.{64}/g)?.includes(own) ? hash("salted-page", salt.leaves) : undefined;
 }
 
 /** A slot's row, given a verified summary. That of a commit is its set's first. */

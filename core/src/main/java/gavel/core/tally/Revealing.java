@@ -164,8 +164,15 @@ final class Revealing {
         waiting = null;
         OpenedCut cut = new OpenedCut(pages, amounts);
         if (cut.hasCreditLimit()) {
-            ParallelTask.over(self.host(), cut.parts(), cut::exposed, exposed -> ParallelTask.over(self.host(), cut.parts(), part -> cut.overLimit(exposed, part),
-                    unfunded -> work(() -> cut.without(unfunded), judged -> then.accept(judged, amounts))));
+            ParallelTask.over(
+                    self.host(),
+                    cut.parts(),
+                    cut::exposed,
+                    exposed -> ParallelTask.over(
+                            self.host(),
+                            cut.parts(),
+                            part -> cut.overLimit(exposed, part),
+                            unfunded -> work(() -> cut.without(unfunded), judged -> then.accept(judged, amounts))));
         } else {
             then.accept(cut, amounts);
         }

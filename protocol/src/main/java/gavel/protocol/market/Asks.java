@@ -1,7 +1,6 @@
 package gavel.protocol.market;
 
 import gavel.protocol.Money;
-import java.util.Arrays;
 
 /** Valid, standing bids in the order in which they win ties, the first first. Never change the arrays. */
 public record Asks(long[] pricesCents, int[] mws) {

@@ -1,12 +1,11 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.market.RadixOrder;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Amounts;
 import gavel.protocol.market.Asks;
 import gavel.protocol.market.CreditLimit;
 import gavel.protocol.market.Delivery;
+import gavel.protocol.market.RadixOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +22,9 @@ final class Credit {
     Credit(Contents contents, long[] words) {
         this.contents = contents;
         this.words = words;
-this.deliveries = contents.standings.listing().lots().stream().map(Listing.Lot::delivery).toList();
+        this.deliveries = contents.standings.listing().lots().stream()
+                .map(Listing.Lot::delivery)
+                .toList();
     }
 
     /** The slots of the bids that their accounts' funds do not cover. */
@@ -54,7 +55,8 @@ this.deliveries = contents.standings.listing().lots().stream().map(Listing.Lot::
         if (places.length < 2) {
             return unranked;
         }
-        int[] order = contents.tieOrder(Arrays.stream(places).map(at -> slot(bids[at])).toArray());
+        int[] order = contents.tieOrder(
+                Arrays.stream(places).map(at -> slot(bids[at])).toArray());
         int[] ranked = bids.clone();
         for (int i = 0; i < places.length; i++) {
             ranked[places[i]] = bids[places[order[i]]];
@@ -73,7 +75,9 @@ this.deliveries = contents.standings.listing().lots().stream().map(Listing.Lot::
             mws[at] = Math.max(1, (int) lotAndMw);
             lots[at] = (int) (lotAndMw >>> Integer.SIZE);
         }
-        return CreditLimit.judge(funds, new Asks(cents, mws), lots, deliveries::get).unfunded().stream().map(at -> bids[at]).toArray();
+        return CreditLimit.judge(funds, new Asks(cents, mws), lots, deliveries::get).unfunded().stream()
+                .map(at -> bids[at])
+                .toArray();
     }
 
     private long cents(int bid) {

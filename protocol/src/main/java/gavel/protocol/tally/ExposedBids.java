@@ -1,10 +1,10 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Listing;
 import gavel.protocol.bid.Amounts;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
-import gavel.protocol.Listing;
-import java.nio.LongBuffer;
 
 /**
  * The bids in a run of pages that count against a credit limit, sorted into groups of keys. Rows lie by lot, so following each
@@ -36,11 +36,14 @@ public final class ExposedBids {
         for (int row = 0; row < slots.length; row++) {
             words[keys[row] % groups] += standings.standing(slots[row]) == Standing.FUNDED ? WORDS : 0;
         }
-        List<LongBuffer> bids = Arrays.stream(words).mapToObj(LongBuffer::allocate).toList();
+        List<LongBuffer> bids =
+                Arrays.stream(words).mapToObj(LongBuffer::allocate).toList();
         for (int lot = run.fromLot, row = 0; lot < run.toLot; lot++) {
             Listing.Lot listed = standings.listing().lots().get(lot);
             for (int end = row + run.paging.rows(lot); row < end; row++) {
-                if (standings.standing(slots[row]) == Standing.FUNDED && cents[row] != Amounts.UNOPENABLE && listed.takes(mws[row])) {
+                if (standings.standing(slots[row]) == Standing.FUNDED
+                        && cents[row] != Amounts.UNOPENABLE
+                        && listed.takes(mws[row])) {
                     bids.get(keys[row] % groups)
                             .put(cents[row])
                             .put((long) keys[row] << Integer.SIZE | slots[row])
@@ -53,8 +56,10 @@ public final class ExposedBids {
 
     /** One group's bids in all these runs, end to end. */
     static long[] ofGroup(List<ExposedBids> runs, int group) {
-        List<LongBuffer> parts = runs.stream().map(run -> run.byGroup.get(group)).toList();
-        LongBuffer all = LongBuffer.allocate(parts.stream().mapToInt(LongBuffer::position).sum());
+        List<LongBuffer> parts =
+                runs.stream().map(run -> run.byGroup.get(group)).toList();
+        LongBuffer all = LongBuffer.allocate(
+                parts.stream().mapToInt(LongBuffer::position).sum());
         parts.forEach(part -> all.put(part.array(), 0, part.position()));
         return all.array();
     }

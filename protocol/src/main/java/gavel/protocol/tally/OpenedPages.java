@@ -99,11 +99,11 @@ public final class OpenedPages {
         }
         SaltedRows salted = new SaltedRows(
                 salt.get(), lot, leaf - paging.firstLeaf(lot), paging.rows(lot), opening.amounts(), opening.verdicts());
-        int first = paging.firstRow(leaf);
+        var _ = encoder.encode(pages, leaf);
         for (int row = 0; row < opening.amounts().length / Long.BYTES; row++) {
-            salted.add(row, encoder.encodeRow(pages.slot(first + row)));
+            salted.add(row, encoder.row(row));
         }
-        return salted.root();
+        return salted.digest();
     }
 
     private Opening opening(int leaf, OpenedRows rows, int first) {

@@ -25,6 +25,7 @@ final class PageEncoder {
     private final Standings standings;
     private final Register register;
     private final byte[] bytes = new byte[MAX_PAGE_BYTES];
+    private final int[] rowStarts = new int[Page.ROWS + 1];
 
     PageEncoder(Paging paging) {
         this.paging = paging;
@@ -43,14 +44,16 @@ final class PageEncoder {
         at = putInt(at, paging.rows(lot));
         at = putInt(at, count);
         for (int i = 0; i < count; i++) {
+            rowStarts[i] = at;
             at = putRow(at, run.slot(first + i));
         }
+        rowStarts[count] = at;
         return ByteBuffer.wrap(bytes, 0, at);
     }
 
-    /** The same for one {@link Page.Row}. */
-    ByteBuffer encodeRow(int slot) {
-        return ByteBuffer.wrap(bytes, 0, putRow(0, slot));
+    /** One row of the page that was encoded last. */
+    ByteBuffer row(int row) {
+        return ByteBuffer.wrap(bytes, rowStarts[row], rowStarts[row + 1] - rowStarts[row]);
     }
 
     Digest digest(HashedPages run, int leaf) {

@@ -40,9 +40,25 @@ public record ProvedPage(
      * What {@link SaltedRows} needs to hash a page, or an <em>extract</em>, which is one row of a page.
      *
      * @param secret the page's, or in an extract the row's
-     * @param place in an extract, the path from the row to its page
+     * @param leaves in an extract, those of all the rows on its page
      */
-    public record Salt(Digest secret, Optional<MerkleTree.Path> place) {}
+    public record Salt(Digest secret, Optional<byte[]> leaves) {
+        public Salt {
+            if (leaves.isPresent() && leaves.get().length != SaltedRows.LEAVES_BYTES) {
+                throw new IllegalArgumentException("an extract has " + Page.ROWS + " leaves");
+            }
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Salt that && Arrays.equals(Wire.encode(this), Wire.encode(that));
+        }
+
+        @Override
+        public int hashCode() {
+            return secret.hashCode();
+        }
+    }
 
     /** What follows the page in the encoding. */
     public record Rest(
@@ -64,7 +80,7 @@ public record ProvedPage(
                 && (page.rows().size() > Page.ROWS || page.bulletin().isPresent())) {
             throw new IllegalArgumentException("a salted page has nothing but rows, and at most " + Page.ROWS);
         }
-        if (salt.flatMap(Salt::place).isPresent() && page.rows().size() != 1) {
+        if (salt.flatMap(Salt::leaves).isPresent() && page.rows().size() != 1) {
             throw new IllegalArgumentException("an extract has one row");
         }
     }
@@ -75,7 +91,7 @@ public record ProvedPage(
 
     /** Whether this is a whole page of the result that {@code trusted} sums up. The page itself says which. */
     public boolean isUnder(Summary trusted) {
-        return salt.flatMap(Salt::place).isEmpty() && hasRowsUnder(trusted);
+        return salt.flatMap(Salt::leaves).isEmpty() && hasRowsUnder(trusted);
     }
 
     /** The same for a page or an extract. Of an extract's page, only the shard, the lot and the row are proved. */
@@ -148,9 +164,9 @@ public record ProvedPage(
         }
         Digest secret = salt.get().secret();
         return salt.get()
-                .place()
-                .map(place -> place.root(SaltedRows.leaf(secret, this)))
-                .orElseGet(() -> Optional.of(SaltedRows.of(secret, this).root()));
+                .leaves()
+                .map(leaves -> SaltedRows.source(this, secret, leaves))
+                .orElseGet(() -> Optional.of(SaltedRows.of(secret, this).digest()));
     }
 
     @Override

@@ -1,47 +1,50 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.market.RadixOrder;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Hashes one page of a confidential auction, so that each row can be proved alone. Every row has a leaf and a salt of its own, so
- * a proof's hashes confirm no guess at another row. The leaves are padded to a full page and sorted, so a proof shows neither how
+ * the other leaves in a proof confirm no guess at their rows. They are padded to a full page and sorted, so a proof shows neither how
  * many rows the page has, nor where this one ranks among them.
  */
 final class SaltedRows {
+    static final int LEAVES_BYTES = Page.ROWS * Digest.SIZE;
 
     private static final Domain SEED = new Domain("page-seed");
-    private static final Domain SALT = new Domain("row-salt");
     private static final Domain LEAF = new Domain("salted-row");
+    private static final Domain PAGE = new Domain("salted-page");
     private static final int SIZE = Digest.SIZE;
-
-    /** The seed, and then a row's position. */
-    private final ByteBuffer saltInput = ByteBuffer.allocate(SIZE + Integer.BYTES);
+    private static final byte[] ZEROS = new byte[LEAVES_BYTES];
+    private static final IvParameterSpec FROM_ZERO = new IvParameterSpec(new byte[16]);
+    private static final ThreadLocal<Cipher> AES = new ThreadLocal<>();
 
     private final byte[] lot;
     private final byte[] amounts;
     private final byte[] verdicts;
+    private final byte[] salts;
 
-    /** In the order of the rows. Each is a salt, until its row is added. */
+    /** In the order of the rows. Past the last row, each is its salt. */
     private final byte[] leaves;
 
-    /** Every salt depends on the page's place and on {@code lotRows}, so the root proves those too. */
+    /** Every salt depends on the page's place and on {@code lotRows}, so the digest proves those too. */
     SaltedRows(Digest salt, int lot, int number, int lotRows, byte[] amounts, Optional<byte[]> verdicts) {
-        this(new byte[Page.ROWS * SIZE], lot, amounts, verdicts);
-        SEED.hash(salt, lot, number, lotRows).write(saltInput.array(), 0);
-        for (int row = 0; row < Page.ROWS; row++) {
-            finish(salt(row), row);
-        }
+        this(stretch(SEED.hash(salt, lot, number, lotRows)), lot, amounts, verdicts);
     }
 
     private SaltedRows(byte[] salts, int lot, byte[] amounts, Optional<byte[]> verdicts) {
-        this.leaves = salts;
+        this.salts = salts;
+        this.leaves = salts.clone();
         this.lot = Wire.concat(lot);
         this.amounts = amounts;
         this.verdicts = verdicts.orElse(PerLot.SILENT);
@@ -54,38 +57,36 @@ final class SaltedRows {
                 .addAll(page);
     }
 
-    /** The leaf of an extract's only row. */
-    static Digest leaf(Digest rowSalt, ProvedPage extract) {
+    /** The digest of the page that has these leaves, if the extract's row is among them. */
+    static Optional<Digest> source(ProvedPage extract, Digest rowSalt, byte[] leaves) {
         SaltedRows one = new SaltedRows(rowSalt.bytes(), extract.page().lot(), extract.amounts(), extract.verdicts());
-        return Digest.read(one.addAll(extract.page()).leaves, 0);
+        Digest own = Digest.read(one.addAll(extract.page()).leaves, 0);
+        return IntStream.range(0, Page.ROWS)
+                        .anyMatch(at -> Digest.read(leaves, at * SIZE).equals(own))
+                ? Optional.of(PAGE.hashRaw(leaves, 0, LEAVES_BYTES))
+                : Optional.empty();
     }
 
     /** Takes the encoding of a {@link Page.Row}. */
     void add(int row, ByteBuffer encoded) {
         MessageDigest sha = LEAF.start();
-        sha.update(leaves, row * SIZE, SIZE);
+        sha.update(salts, row * SIZE, SIZE);
         sha.update(lot);
         sha.update(encoded);
         sha.update(amounts, row * Long.BYTES, Long.BYTES);
         if (verdicts.length > 0) {
             sha.update(verdicts, row * ProvedPage.VERDICT_BYTES, ProvedPage.VERDICT_BYTES);
         }
-        finish(sha, row);
+        System.arraycopy(sha.digest(), 0, leaves, row * SIZE, SIZE);
     }
 
     /** The page's leaf in its shard's tree. */
-    Digest root() {
-        return tree(order()).root();
+    Digest digest() {
+        return PAGE.hashRaw(sorted(), 0, LEAVES_BYTES);
     }
 
     ProvedPage.Salt prove(int row) {
-        int[] order = order();
-        int place = IntStream.range(0, Page.ROWS)
-                .filter(at -> order[at] == row)
-                .findAny()
-                .orElseThrow();
-        Digest salt = Digest.read(salt(row).digest(), 0);
-        return new ProvedPage.Salt(salt, Optional.of(tree(order).path(place)));
+        return new ProvedPage.Salt(Digest.read(salts, row * SIZE), Optional.of(sorted()));
     }
 
     private SaltedRows addAll(Page page) {
@@ -95,37 +96,30 @@ final class SaltedRows {
         return this;
     }
 
-    /** The rows by their leaves' first bytes, and otherwise in their own order. Counting takes a fraction of a sort's time. */
-    private int[] order() {
-        int[] before = new int[(1 << Byte.SIZE) + 1];
+    /** By their first bytes, and otherwise in the rows' order. */
+    private byte[] sorted() {
+        long[] firstBytes = new long[Page.ROWS];
         for (int row = 0; row < Page.ROWS; row++) {
-            before[Byte.toUnsignedInt(leaves[row * SIZE]) + 1]++;
+            firstBytes[row] = Byte.toUnsignedLong(leaves[row * SIZE]);
         }
-        for (int value = 1; value < before.length; value++) {
-            before[value] += before[value - 1];
+        ByteBuffer sorted = ByteBuffer.allocate(LEAVES_BYTES);
+        for (int row : RadixOrder.rising(firstBytes)) {
+            sorted.put(leaves, row * SIZE, SIZE);
         }
-        int[] order = new int[Page.ROWS];
-        for (int row = 0; row < Page.ROWS; row++) {
-            order[before[Byte.toUnsignedInt(leaves[row * SIZE])]++] = row;
-        }
-        return order;
+        return sorted.array();
     }
 
-    private MerkleTree tree(int[] order) {
-        byte[] sorted = new byte[leaves.length];
-        for (int at = 0; at < order.length; at++) {
-            System.arraycopy(leaves, order[at] * SIZE, sorted, at * SIZE, SIZE);
+    /** A cipher's stream, since a hash for each salt would take as long as the leaves do. */
+    private static byte[] stretch(Digest seed) {
+        try {
+            if (AES.get() == null) {
+                AES.set(Cipher.getInstance("AES/CTR/NoPadding"));
+            }
+            Cipher aes = AES.get();
+            aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(seed.bytes(), "AES"), FROM_ZERO);
+            return aes.doFinal(ZEROS);
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError("every JDK has AES", e);
         }
-        return new MerkleTree(sorted);
-    }
-
-    private MessageDigest salt(int row) {
-        MessageDigest sha = SALT.start();
-        sha.update(saltInput.putInt(SIZE, row).array());
-        return sha;
-    }
-
-    private void finish(MessageDigest sha, int row) {
-        System.arraycopy(sha.digest(), 0, leaves, row * SIZE, SIZE);
     }
 }

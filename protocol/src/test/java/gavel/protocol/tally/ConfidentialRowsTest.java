@@ -9,12 +9,12 @@ import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
 import gavel.wire.Digest;
-import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,18 +76,20 @@ class ConfidentialRowsTest {
         List<ProvedPage.Salt> salts = page.page().slots().stream()
                 .map(slot -> page.proofOf(slot).salt().orElseThrow())
                 .toList();
-        List<MerkleTree.Path> places =
-                salts.stream().flatMap(salt -> salt.place().stream()).toList();
+        byte[] bytes = salts.getFirst().leaves().orElseThrow();
+        List<Digest> leaves = IntStream.range(0, bytes.length / Digest.SIZE)
+                .mapToObj(at -> Digest.read(bytes, at * Digest.SIZE))
+                .toList();
 
         assertThat(salts)
                 .map(ProvedPage.Salt::secret)
                 .doesNotHaveDuplicates()
                 .doesNotContain(page.salt().orElseThrow().secret());
-        assertThat(places).hasSize(BIDS % Page.ROWS).allMatch(place -> place.count() == Page.ROWS);
-        assertThat(places)
-                .isNotEqualTo(places.stream()
-                        .sorted(Comparator.comparingInt(MerkleTree.Path::index))
-                        .toList());
+        assertThat(salts).hasSizeLessThan(Page.ROWS);
+        assertThat(leaves)
+                .hasSize(Page.ROWS)
+                .doesNotHaveDuplicates()
+                .isSortedAccordingTo(Comparator.comparing(leaf -> Byte.toUnsignedInt(leaf.bytes()[0])));
     }
 
     @Test

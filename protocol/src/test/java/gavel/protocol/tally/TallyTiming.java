@@ -114,8 +114,11 @@ public final class TallyTiming {
             Paging paging = timed("names", () -> new Paging(standings));
             List<HashedPages> pages = timed("pages", () -> inParts(part -> paging.hash(part, PARTS)));
             OpenedCut all = new OpenedCut(pages, cut.opened());
-List<ExposedBids> exposed = timed("| exposed", () -> all.hasCreditLimit() ? inParts(all::exposed) : List.of());
-            OpenedCut bids = timed("limit", () -> all.hasCreditLimit() ? all.without(inParts(part -> all.overLimit(exposed, part))) : all);
+            List<ExposedBids> exposed =
+                    timed("| exposed", () -> all.hasCreditLimit() ? inParts(all::exposed) : List.of());
+            OpenedCut bids = timed(
+                    "limit",
+                    () -> all.hasCreditLimit() ? all.without(inParts(part -> all.overLimit(exposed, part))) : all);
             PerLot prices = timed("prices", () -> decide(day, bids, Clearing.Pass.PRICES, PerLot.NOTHING));
             PerLot cleared = timed("margins", () -> decide(day, bids, Clearing.Pass.MARGINS, prices));
             List<OpenedPages> opened = timed("amounts", () -> inParts(part -> bids.open(cleared, part)));
