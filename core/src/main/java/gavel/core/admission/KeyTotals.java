@@ -45,7 +45,7 @@ final class KeyTotals {
         return table.find(SlotTable.words(key));
     }
 
-    void prefetch(Entries entries, int from, int to) { table.prefetch(from, to, entries::keyWords); }
+    void prefetch(Entries entries, int from, int to) { table.prefetch(from, to, i -> SlotTable.words(entries.key(i))); }
 
 long get(int key, Sum sum) {
         return key == SlotTable.ABSENT ? 0 : (table.get(key, sum.column) >>> sum.shift) & sum.mask;

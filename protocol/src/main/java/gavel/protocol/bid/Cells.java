@@ -11,8 +11,7 @@ import java.util.function.IntPredicate;
 public final class Cells {
     public static final int ABSENT = -1;
 
-    /** So many searches can be {@linkplain #prefetch prefetched} together, and still be in the nearest caches when they come. */
-    public static final int AT_ONCE = 64;
+    
 
     private static final int PAGE_BITS = 11;
     private static final int PAGE_CELLS = 1 << PAGE_BITS;

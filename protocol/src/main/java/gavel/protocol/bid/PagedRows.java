@@ -1,5 +1,7 @@
 package gavel.protocol.bid;
 
+import gavel.wire.Digest;
+import java.util.Arrays;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,8 @@ public final class PagedRows {
     private final int columns;
     private final Overflow overflow;
     private final Slabs slabs = new Slabs();
-private final List<LongBuffer> pages = new ArrayList<>();
+private LongBuffer[] pages = {};
+private int pageCount;
 
     /** The pages before this one are in the overflow. */
     private int firstOnHeap;
@@ -40,24 +43,29 @@ private final List<LongBuffer> pages = new ArrayList<>();
 
     /** Adds rows of zeros until it has this one.  */
     public void growTo(int row) {
-        while (row >> PAGE_BITS >= pages.size()) {
-            pages.add(slabs.take(columns << PAGE_BITS));
-            for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pages.size(); moved++) {
-                LongBuffer page = pages.get(firstOnHeap);
-                pages.set(firstOnHeap++, overflow.allocate(page.capacity()).put(page));
-            }
-        }
-    }
+        while (row >> PAGE_BITS >= pageCount) { addPage(); } }
 
-    public long get(int row, int column) {
-        return pages.get(row >> PAGE_BITS).get(offset(row) + column);
+public long get(int row, int column) {
+        return pages[row >> PAGE_BITS].get(offset(row) + column);
     }
 
     public void set(int row, int column, long value) {
-        pages.get(row >> PAGE_BITS).put(offset(row) + column, value);
+        pages[row >> PAGE_BITS].put(offset(row) + column, value);
     }
 
-    private int offset(int row) {
+    /** A row's first four columns. */
+Digest digest(int row) { LongBuffer page = pages[row >> PAGE_BITS]; int at = offset(row); return new Digest(page.get(at), page.get(at + 1), page.get(at + 2), page.get(at + 3)); }
+
+private void addPage() {
+pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount + 1);
+pages[pageCount++] = slabs.take(columns << PAGE_BITS);
+for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pageCount; moved++) {
+LongBuffer page = pages[firstOnHeap];
+pages[firstOnHeap++] = overflow.allocate(page.capacity()).put(page);
+}
+}
+
+private int offset(int row) {
         return (row & ((1 << PAGE_BITS) - 1)) * columns;
     }
 }

@@ -73,7 +73,7 @@ prefetched = sum;
 }
 
 public Digest slot(int number) {
-        return new Digest(rows.get(number, 0), rows.get(number, 1), rows.get(number, 2), rows.get(number, 3));
+        return rows.digest(number);
     }
 
     public long get(int number, int column) {

@@ -78,7 +78,7 @@ public final class HeadTable {
         Entries entries = checked.batch().entries();
         Lane lane = lane(checked.batch().header().lane());
         for (int index = 0; index < entries.count(); index++) {
-            if (index % Cells.AT_ONCE == 0) { keyNumbers.prefetch(index, Math.min(entries.count(), index + Cells.AT_ONCE), entries::keyWords); }
+            
 int row = rows.add(lane);
             if (!entries.isOld() && checked.wellSigned().get(index) && entries.isSealed(index)) {
                 addSealed(row, entries, index);

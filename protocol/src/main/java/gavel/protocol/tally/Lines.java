@@ -49,8 +49,7 @@ private final Cells cells = new Cells();
         } 
     }
 
-    /** See {@link Cells#prefetch}. */
-void prefetch(int from, int to, IntFunction<Digest> lines) { cells.prefetch(SlotTable.hashes(from, to, lines, register.salt())); }
+    
 
 /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
     void putInOrder(BitSet absent) {

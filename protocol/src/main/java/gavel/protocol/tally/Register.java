@@ -259,7 +259,7 @@ public final class Register {
         int lane = copies.number(checked.batch().header().lane());
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
-            if (index % Cells.AT_ONCE == 0) { prefetch(checked, index, Math.min(entries.count(), index + Cells.AT_ONCE)); }
+            
 int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
@@ -290,12 +290,7 @@ int lot = entries.isCommit(index) ? lots() : entries.lot(index);
         }
     }
 
-    private void prefetch(CheckedBatch checked, int from, int to) {
-Entries entries = checked.batch().entries();
-slots.prefetch(from, to, checked::slot);
-keyNumbers.prefetch(from, to, entries::keyWords);
-lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keyNumbers.find(entries.keyWords(i)), entries.lot(i)));
-}
+    
 
 private void keep(int lane, int batch, BatchBody body) {
         while (entriesByLane.size() <= lane) {
