@@ -1,6 +1,5 @@
 package gavel.core.admission;
 
-import gavel.protocol.lane.CheckedBatch;
 import static gavel.core.admission.LineTops.NONE;
 import static gavel.core.admission.LineTops.WITHDRAWN;
 
@@ -13,6 +12,7 @@ import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -134,14 +134,15 @@ public final class Book implements DepositCounter {
                 Math.max(0, depositCents(entries, index) - heldCents(line)));
     }
 
-    @Override public void prefetch(CheckedBatch checked, int from, int to) {
-Entries entries = checked.batch().entries();
-slots.prefetch(from, to, checked::slot);
-keys.prefetch(entries, from, to);
-lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keys.find(entries.key(i)), entries.lot(i)));
-}
+    @Override
+    public void prefetch(CheckedBatch checked, int from, int to) {
+        Entries entries = checked.batch().entries();
+        slots.prefetch(from, to, checked::slot);
+        keys.prefetch(entries, from, to);
+        lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keys.find(entries.key(i)), entries.lot(i)));
+    }
 
-@Override
+    @Override
     public void count(Digest slot, Entries entries, int index) {
         enter(slot, entries, index, true);
     }

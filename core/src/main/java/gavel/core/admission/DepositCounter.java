@@ -1,8 +1,8 @@
 package gavel.core.admission;
 
-import gavel.protocol.lane.CheckedBatch;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
 import java.util.OptionalInt;
 
@@ -15,9 +15,9 @@ public interface DepositCounter {
     long MAX_HELD_CENTS = 1L << 55;
 
     /** Says that these entries are about to be counted, which is then quicker. */
-default void prefetch(CheckedBatch checked, int from, int to) {}
+    default void prefetch(CheckedBatch checked, int from, int to) {}
 
-/** Counts an entry that will be in the cut. */
+    /** Counts an entry that will be in the cut. */
     void count(Digest slot, Entries entries, int index);
 
     /** The same for one that the cut may leave out. */

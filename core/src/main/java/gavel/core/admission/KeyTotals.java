@@ -1,10 +1,9 @@
 package gavel.core.admission;
 
-import gavel.protocol.bid.Entries;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
-import gavel.wire.Digest;
 
 /** Numbers keys as they are first seen, and keeps a few sums for each. A liar can put a new key in every entry, so it has no objects. */
 final class KeyTotals {
@@ -45,9 +44,11 @@ final class KeyTotals {
         return table.find(SlotTable.words(key));
     }
 
-    void prefetch(Entries entries, int from, int to) { table.prefetch(from, to, i -> SlotTable.words(entries.key(i))); }
+    void prefetch(Entries entries, int from, int to) {
+        table.prefetch(from, to, i -> SlotTable.words(entries.key(i)));
+    }
 
-long get(int key, Sum sum) {
+    long get(int key, Sum sum) {
         return key == SlotTable.ABSENT ? 0 : (table.get(key, sum.column) >>> sum.shift) & sum.mask;
     }
 
@@ -55,6 +56,4 @@ long get(int key, Sum sum) {
     void add(int key, Sum sum, long more) {
         table.set(key, sum.column, table.get(key, sum.column) + (more << sum.shift));
     }
-
-    
 }

@@ -1,12 +1,12 @@
 package gavel.core.admission;
 
-import java.util.function.IntFunction;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Numbers the {@link Book}'s lines, and packs what it knows of each into four longs. */
@@ -44,9 +44,11 @@ final class LineTops {
         this.lastOfKey = new PagedRows(1, overflow);
     }
 
-    void prefetch(int from, int to, IntFunction<Digest> lines) { table.prefetch(from, to, lines); }
+    void prefetch(int from, int to, IntFunction<Digest> lines) {
+        table.prefetch(from, to, lines);
+    }
 
-int key(int line) {
+    int key(int line) {
         return (int) table.slot(line).w2();
     }
 

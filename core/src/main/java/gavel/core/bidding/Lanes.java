@@ -177,9 +177,11 @@ public final class Lanes {
     }
 
     /** The entries of all validators that take room, but have no rows in the tables yet. */
-public int unfiled() { return checker.behind(); }
+    public int unfiled() {
+        return checker.behind();
+    }
 
-public int bids(int owner) {
+    public int bids(int owner) {
         return replica.bids(owner);
     }
 

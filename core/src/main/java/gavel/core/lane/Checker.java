@@ -1,9 +1,6 @@
 package gavel.core.lane;
 
 import gavel.core.host.HeapSpace;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
@@ -16,10 +13,13 @@ import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.opening.Opened;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -67,9 +67,11 @@ public final class Checker implements FirmLanes {
             Stream.concat(vouched.stream(), unchecked.stream())
                     .map(StampedBatch::body)
                     .forEach(body -> body.bringBack().ifPresent(disk -> broughtBack.put(body, disk)));
-            List<CheckedBatch> checked = Stream.concat(vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream()).toList();
-checked.forEach(batch -> space.shelve(batch.batch().body()));
-return checked;
+            List<CheckedBatch> checked = Stream.concat(
+                            vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream())
+                    .toList();
+            checked.forEach(batch -> space.shelve(batch.batch().body()));
+            return checked;
         }
     }
 
@@ -109,9 +111,14 @@ return checked;
     }
 
     /** The certified entries that are not in the book yet. After a start that is nearly all. */
-public int behind() { return replica.lanes().stream().mapToInt(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id()))).sum(); }
+    public int behind() {
+        return replica.lanes().stream()
+                .mapToInt(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
+                .sum();
+    }
 
-public void tick() { if (behind() > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
+    public void tick() {
+        if (behind() > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
             vouchers.ask();
         }
         advance();
@@ -129,7 +136,11 @@ public void tick() { if (behind() > self.host().threshold(Threshold.FAR_BEHIND) 
                 return;
             }
             jobs++;
-            self.host().work(priority(), () -> load.check(self.heapSpace()), batches -> file.accept(batches, () -> finish(batches, load)));
+            self.host()
+                    .work(
+                            priority(),
+                            () -> load.check(self.heapSpace()),
+                            batches -> file.accept(batches, () -> finish(batches, load)));
         }
     }
 
@@ -160,28 +171,32 @@ public void tick() { if (behind() > self.host().threshold(Threshold.FAR_BEHIND) 
     }
 
     /**
-* Takes the earliest batches of all lanes. After a start that reads the disk in the order in which it was written, finds each
-* link's target before the link, and leaves the latest entries in memory.
-*/
-private Load take() {
-Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
-Queue<StampedBatch> ready = new PriorityQueue<>(Comparator.comparingLong(StampedBatch::stampNs));
-replica.lanes().forEach(lane -> nextReady(lane.id()).ifPresent(ready::add));
-while (!load.isFull() && !ready.isEmpty()) {
-StampedBatch batch = ready.remove();
-LaneId lane = batch.header().lane();
-boolean vouched = vouchers.cover(lane, ++of(lane).started);
-if (vouched) { self.host().mark(Mark.TRUSTED_SIGNATURES); }
-load.add(batch, vouched || wasAdmittedHere(lane));
-nextReady(lane).ifPresent(ready::add);
-}
-return load;
-}
+     * Takes the earliest batches of all lanes. After a start that reads the disk in the order in which it was written, finds each
+     * link's target before the link, and leaves the latest entries in memory.
+     */
+    private Load take() {
+        Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
+        Queue<StampedBatch> ready = new PriorityQueue<>(Comparator.comparingLong(StampedBatch::stampNs));
+        replica.lanes().forEach(lane -> nextReady(lane.id()).ifPresent(ready::add));
+        while (!load.isFull() && !ready.isEmpty()) {
+            StampedBatch batch = ready.remove();
+            LaneId lane = batch.header().lane();
+            boolean vouched = vouchers.cover(lane, ++of(lane).started);
+            if (vouched) {
+                self.host().mark(Mark.TRUSTED_SIGNATURES);
+            }
+            load.add(batch, vouched || wasAdmittedHere(lane));
+            nextReady(lane).ifPresent(ready::add);
+        }
+        return load;
+    }
 
-private Optional<StampedBatch> nextReady(LaneId lane) {
-int number = of(lane).started + 1;
-return replica.lane(lane).firm(number).filter(_ -> vouchers.cover(lane, number) || awaited.getAsBoolean() || !vouchers.await(lane, number));
-}
+    private Optional<StampedBatch> nextReady(LaneId lane) {
+        int number = of(lane).started + 1;
+        return replica.lane(lane)
+                .firm(number)
+                .filter(_ -> vouchers.cover(lane, number) || awaited.getAsBoolean() || !vouchers.await(lane, number));
+    }
 
     /** This boot's own lane has only entries that it checked on arrival. */
     private boolean wasAdmittedHere(LaneId lane) {

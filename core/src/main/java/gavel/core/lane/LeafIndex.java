@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds an entry by its very bytes among all the batches that this process holds, so that a client's second copy costs
  * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It keeps
- * 96 bits of each leaf, so it never reads an entry, and nobody can make one that passes for another's. 
+ * 96 bits of each leaf, so it never reads an entry, and nobody can make one that passes for another's.
  */
 public final class LeafIndex {
-    
 
     /** An entry, and when its batch arrived. */
     public record Location(Held batch, int index, long arrivedNs) {}
@@ -46,7 +45,7 @@ public final class LeafIndex {
     private final List<Run> runs = new ArrayList<>();
 
     /** The entries' serial numbers. */
-private final Cells cells = new Cells();
+    private final Cells cells = new Cells();
 
     /** The runs whose entries have no cells yet. */
     private final Deque<Run> unindexed = new ArrayDeque<>();
@@ -112,14 +111,16 @@ private final Cells cells = new Cells();
 
     private void index(Run run, MerkleTree tree, Predicate<Held> stays) {
         int[] hashes = SlotTable.hashes(0, tree.count(), tree::leaf, salt);
-cells.prefetch(hashes);
-for (int i = 0; i < tree.count(); i++) {
-Digest leaf = tree.leaf(i);
-words.set(run.first + i, 0, leaf.w0());
-int serial = serial(hashes[i], leaf);
-Location earlier = locate(serial);
-if (earlier == null || !stays.test(earlier.batch())) { cells.replace(hashes[i], serial, run.first + i); }
-}
+        cells.prefetch(hashes);
+        for (int i = 0; i < tree.count(); i++) {
+            Digest leaf = tree.leaf(i);
+            words.set(run.first + i, 0, leaf.w0());
+            int serial = serial(hashes[i], leaf);
+            Location earlier = locate(serial);
+            if (earlier == null || !stays.test(earlier.batch())) {
+                cells.replace(hashes[i], serial, run.first + i);
+            }
+        }
     }
 
     /** Whether a batch has been let go. It may have taken the cell of an entry that an earlier batch has too. */
@@ -142,11 +143,17 @@ if (earlier == null || !stays.test(earlier.batch())) { cells.replace(hashes[i], 
     }
 
     public Optional<Location> find(Digest leaf) {
-        return Optional.ofNullable(locate(serial(SlotTable.hash(leaf, salt), leaf))); }
+        return Optional.ofNullable(locate(serial(SlotTable.hash(leaf, salt), leaf)));
+    }
 
-private int serial(int hash, Digest leaf) { return cells.find(hash, serial -> words.get(serial, 0) == leaf.w0()); }
+    private int serial(int hash, Digest leaf) {
+        return cells.find(hash, serial -> words.get(serial, 0) == leaf.w0());
+    }
 
-private @Nullable Location locate(int serial) { if (serial == Cells.ABSENT) { return null; }
+    private @Nullable Location locate(int serial) {
+        if (serial == Cells.ABSENT) {
+            return null;
+        }
         int low = 0;
         for (int high = runs.size() - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;
@@ -159,6 +166,4 @@ private @Nullable Location locate(int serial) { if (serial == Cells.ABSENT) { re
         Run run = runs.get(low);
         return run.isRemoved ? null : new Location(run.batch, serial - run.first, run.arrivedNs);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package gavel.core.receipt;
 
-import java.util.function.IntFunction;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchHeader;
@@ -9,6 +8,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Numbers one auction's well-signed slots, and knows a certified batch that has each. */
 public final class SlotIndex {
@@ -35,9 +35,11 @@ public final class SlotIndex {
         return slots.find(slot);
     }
 
-    public void prefetch(int from, int to, IntFunction<Digest> coming) { slots.prefetch(from, to, coming); }
+    public void prefetch(int from, int to, IntFunction<Digest> coming) {
+        slots.prefetch(from, to, coming);
+    }
 
-public Digest slot(int number) {
+    public Digest slot(int number) {
         return slots.slot(number);
     }
 

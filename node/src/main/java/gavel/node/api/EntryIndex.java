@@ -1,6 +1,5 @@
 package gavel.node.api;
 
-import gavel.protocol.lane.BatchBody;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -9,8 +8,8 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
+import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.BatchId;
-import gavel.protocol.lane.StoredBatch;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -192,7 +191,10 @@ final class EntryIndex {
     }
 
     /** A batch that is in neither place has had no vote from here, so no receipt depends on this process's word. */
-    private Optional<BatchBody> body(Source source) { return Optional.ofNullable(source.inMemory().get()).or(() -> disk.batch(source.batch()).map(batch -> new BatchBody(batch.header(), batch.entries()))); }
+    private Optional<BatchBody> body(Source source) {
+        return Optional.ofNullable(source.inMemory().get())
+                .or(() -> disk.batch(source.batch()).map(batch -> new BatchBody(batch.header(), batch.entries())));
+    }
 
     private Page read(List<Place> unknown, boolean checked) {
         List<Place> read = new ArrayList<>();

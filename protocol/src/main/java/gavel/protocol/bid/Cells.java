@@ -11,8 +11,6 @@ import java.util.function.IntPredicate;
 public final class Cells {
     public static final int ABSENT = -1;
 
-    
-
     private static final int PAGE_BITS = 11;
     private static final int PAGE_CELLS = 1 << PAGE_BITS;
     private static final int CELLS_IN_A_CACHE_LINE = 8;

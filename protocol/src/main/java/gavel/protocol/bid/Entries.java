@@ -183,9 +183,7 @@ public record Entries(byte[] bytes) {
         return VerifyingKey.read(bytes, at(index) + offsets().key());
     }
 
-    
-
-public long depositCents(int index) {
+    public long depositCents(int index) {
         return layout(bytes).depositCents(bytes, at(index));
     }
 

@@ -52,9 +52,12 @@ public record Line(long high, long low) implements Fixed, Comparable<Line> {
     }
 
     /** What names it in a table, given the number of its key there. */
-public Digest of(int key, int lot) { return new Digest(high, low, key, lot); }
+    public Digest of(int key, int lot) {
+        return new Digest(high, low, key, lot);
+    }
 
-@Override public byte[] bytes() {
+    @Override
+    public byte[] bytes() {
         return ByteBuffer.allocate(SIZE).putLong(high).putLong(low).array();
     }
 

@@ -1,10 +1,9 @@
 package gavel.protocol.bid;
 
 import gavel.crypto.sign.VerifyingKey;
-import java.util.function.IntFunction;
 import gavel.protocol.bid.PagedRows.Overflow;
 import gavel.wire.Digest;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * Numbers slots from 0 as they are first seen, with a few longs of the caller's beside each. It holds millions with no
@@ -13,18 +12,17 @@ import java.util.Arrays;
 public final class SlotTable {
     public static final int ABSENT = Cells.ABSENT;
 
-    
     private static final int SLOT_WORDS = 4;
 
     private final long salt;
     private final int lastColumn;
-private final PagedRows rows;
+    private final PagedRows rows;
 
     private final Cells cells = new Cells();
-private int size;
+    private int size;
 
-@SuppressWarnings("UnusedVariable") // As in Cells.
-private long prefetched;
+    @SuppressWarnings("UnusedVariable") // As in Cells.
+    private long prefetched;
 
     /** @param salt secret from bidders, who could otherwise grind slots that collide */
     public SlotTable(int columns, long salt) {
@@ -33,7 +31,8 @@ private long prefetched;
 
     public SlotTable(int columns, long salt, Overflow overflow) {
 
-        this.salt = salt; this.lastColumn = SLOT_WORDS + columns - 1;
+        this.salt = salt;
+        this.lastColumn = SLOT_WORDS + columns - 1;
         this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
     }
 
@@ -42,7 +41,9 @@ private long prefetched;
     }
 
     /** The slot's number, or {@link #ABSENT}. */
-    public int find(Digest slot) { return find(slot, hash(slot, salt)); }
+    public int find(Digest slot) {
+        return find(slot, hash(slot, salt));
+    }
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
@@ -51,7 +52,12 @@ private long prefetched;
 
     /** The same for a caller that does the numbering. A new slot gets {@code number}, which must be unused. */
     public int add(Digest slot, int number) {
-        int hash = hash(slot, salt); int known = find(slot, hash); if (known != ABSENT) { return known; } size++;
+        int hash = hash(slot, salt);
+        int known = find(slot, hash);
+        if (known != ABSENT) {
+            return known;
+        }
+        size++;
         rows.growTo(number);
         rows.set(number, 0, slot.w0());
         rows.set(number, 1, slot.w1());
@@ -62,17 +68,21 @@ private long prefetched;
     }
 
     /** See {@link Cells#prefetch}. It also fetches the rows of those that it has. */
-public void prefetch(int from, int to, IntFunction<Digest> slots) {
-int[] hashes = hashes(from, to, slots, salt);
-cells.prefetch(hashes);
-int[] numbers = new int[hashes.length];
-for (int i = 0; i < hashes.length; i++) { numbers[i] = cells.find(hashes[i], _ -> true); }
-long sum = 0;
-for (int number : numbers) { sum += number == ABSENT ? 0 : rows.get(number, 0) + rows.get(number, lastColumn); }
-prefetched = sum;
-}
+    public void prefetch(int from, int to, IntFunction<Digest> slots) {
+        int[] hashes = hashes(from, to, slots, salt);
+        cells.prefetch(hashes);
+        int[] numbers = new int[hashes.length];
+        for (int i = 0; i < hashes.length; i++) {
+            numbers[i] = cells.find(hashes[i], _ -> true);
+        }
+        long sum = 0;
+        for (int number : numbers) {
+            sum += number == ABSENT ? 0 : rows.get(number, 0) + rows.get(number, lastColumn);
+        }
+        prefetched = sum;
+    }
 
-public Digest slot(int number) {
+    public Digest slot(int number) {
         return rows.digest(number);
     }
 
@@ -84,20 +94,27 @@ public Digest slot(int number) {
         rows.set(number, SLOT_WORDS + column, value);
     }
 
-    private int find(Digest slot, int hash) { return cells.find(hash, number -> slot(number).equals(slot)); }
+    private int find(Digest slot, int hash) {
+        return cells.find(hash, number -> slot(number).equals(slot));
+    }
 
-/** A key in the place of a slot. */
-public static Digest words(VerifyingKey key) { return new Digest(key.w0(), key.w1(), key.w2(), key.w3()); }
+    /** A key in the place of a slot. */
+    public static Digest words(VerifyingKey key) {
+        return new Digest(key.w0(), key.w1(), key.w2(), key.w3());
+    }
 
-/** Of the slots with these indexes. */
-public static int[] hashes(int from, int to, IntFunction<Digest> slots, long salt) {
-int[] hashes = new int[to - from];
-for (int i = from; i < to; i++) { hashes[i - from] = hash(slots.apply(i), salt); }
-return hashes;
-}
+    /** Of the slots with these indexes. */
+    public static int[] hashes(int from, int to, IntFunction<Digest> slots, long salt) {
+        int[] hashes = new int[to - from];
+        for (int i = from; i < to; i++) {
+            hashes[i - from] = hash(slots.apply(i), salt);
+        }
+        return hashes;
+    }
 
     /** Every word counts, since a sender chooses all the bytes of some keys. */
-    public static int hash(Digest slot, long salt) { return (int) mix(mix(mix(mix(salt ^ slot.w0()) ^ slot.w1()) ^ slot.w2()) ^ slot.w3());
+    public static int hash(Digest slot, long salt) {
+        return (int) mix(mix(mix(mix(salt ^ slot.w0()) ^ slot.w1()) ^ slot.w2()) ^ slot.w3());
     }
 
     /** SplitMix64's finisher. */
@@ -106,6 +123,4 @@ return hashes;
         long twice = (once ^ (once >>> 27)) * 0x94D049BB133111EBL;
         return twice ^ (twice >>> 31);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package gavel.protocol.opening;
 
-import gavel.protocol.bid.Cells;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -78,8 +77,8 @@ public final class HeadTable {
         Entries entries = checked.batch().entries();
         Lane lane = lane(checked.batch().header().lane());
         for (int index = 0; index < entries.count(); index++) {
-            
-int row = rows.add(lane);
+
+            int row = rows.add(lane);
             if (!entries.isOld() && checked.wellSigned().get(index) && entries.isSealed(index)) {
                 addSealed(row, entries, index);
             }

@@ -1,12 +1,10 @@
 package gavel.protocol.tally;
 
-import java.util.function.IntFunction;
 import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
-import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -19,12 +17,11 @@ import java.util.stream.IntStream;
  * <p>The table has only hashes and slots' numbers. A line's 16 bytes are in the register.
  */
 final class Lines implements LineRules.Table {
-    
 
     private final Register register;
 
     /** Each line's last slot. */
-private final Cells cells = new Cells();
+    private final Cells cells = new Cells();
 
     /** By slot: the one below it, plus one. */
     private int[] below = {};
@@ -40,18 +37,18 @@ private final Cells cells = new Cells();
 
     /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */
     void add(int slot, Line line) {
-        int hash = hash(slot, line); int last = last(hash, slot, line); cells.replace(hash, last, slot);
+        int hash = hash(slot, line);
+        int last = last(hash, slot, line);
+        cells.replace(hash, last, slot);
         if (last != LineRules.NONE) {
             chain(slot, last);
             if (disordered.get(last) || overrides(last, slot)) {
                 disordered.set(slot);
             }
-        } 
+        }
     }
 
-    
-
-/** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
+    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
     void putInOrder(BitSet absent) {
         disordered.andNot(overridden);
         BitSet buried = (BitSet) absent.clone();
@@ -120,9 +117,13 @@ private final Cells cells = new Cells();
         return last(hash(slot, line), slot, line);
     }
 
-    private int hash(int slot, Line line) { return SlotTable.hash(line.of(register.key(slot), register.lot(slot)), register.salt()); }
+    private int hash(int slot, Line line) {
+        return SlotTable.hash(line.of(register.key(slot), register.lot(slot)), register.salt());
+    }
 
-private int last(int hash, int slot, Line line) { return cells.find(hash, other -> isOnLine(other, slot, line)); }
+    private int last(int hash, int slot, Line line) {
+        return cells.find(hash, other -> isOnLine(other, slot, line));
+    }
 
     private void chain(int slot, int next) {
         if (slot >= below.length) {

@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.bid.Cells;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -259,8 +258,8 @@ public final class Register {
         int lane = copies.number(checked.batch().header().lane());
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
-            
-int lot = entries.isCommit(index) ? lots() : entries.lot(index);
+
+            int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
             int number = slots.add(slot, unused);
@@ -290,9 +289,7 @@ int lot = entries.isCommit(index) ? lots() : entries.lot(index);
         }
     }
 
-    
-
-private void keep(int lane, int batch, BatchBody body) {
+    private void keep(int lane, int batch, BatchBody body) {
         while (entriesByLane.size() <= lane) {
             entriesByLane.add(new ArrayList<>());
         }

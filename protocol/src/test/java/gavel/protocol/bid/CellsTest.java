@@ -22,7 +22,8 @@ class CellsTest {
         }
 
         assertThat(IntStream.range(0, COUNT))
-                .allMatch(number -> cells.find(hashes[number / 2], it -> it % COUNT == number) == (number % 3 == 0 ? COUNT + number : number));
+                .allMatch(number -> cells.find(hashes[number / 2], it -> it % COUNT == number)
+                        == (number % 3 == 0 ? COUNT + number : number));
         assertThat(cells.find(hashes[0], _ -> false)).isEqualTo(Cells.ABSENT);
     }
 }
