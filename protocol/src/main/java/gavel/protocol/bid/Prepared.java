@@ -57,7 +57,9 @@ public final class Prepared {
         unsigned.forEach(entry -> entry.fixLink(Optional::empty));
         List<Signature> signatures = SigningKey.signAll(
                 unsigned.stream().map(entry -> entry.bidder.key()).toList(),
-                unsigned.stream().map(entry -> Entries.signed(entry.slot, entry.bytes, 0)).toList());
+                unsigned.stream()
+                        .map(entry -> Entries.signed(entry.slot, entry.bytes, 0))
+                        .toList());
         for (int i = 0; i < unsigned.size(); i++) {
             unsigned.get(i).sign(signatures.get(i));
         }
