@@ -1,6 +1,7 @@
 package gavel.node.net;
 
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -10,17 +11,18 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 
 /** The thread that reads, decodes and writes for all links of one kind. Once it is closed, it ignores new work. */
 final class LinkThread implements Executor {
     private final EventLoop loop;
     private volatile boolean closed;
 
-    LinkThread(String name) {
+    LinkThread(String name, UnaryOperator<IoHandlerFactory> wrap) {
         loop = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory(name, true),
-                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                        wrap.apply(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()))
                 .next();
     }
 
