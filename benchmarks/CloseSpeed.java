@@ -1,0 +1,351 @@
+import gavel.core.host.CloseTimes;
+import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.host.Store;
+import gavel.core.host.Timer;
+import gavel.core.lane.FirmLanes;
+import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.TallyMessage;
+import gavel.core.opening.Opening;
+import gavel.core.tally.Results;
+import gavel.core.tally.Tallying;
+import gavel.crypto.field.Fields;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.core.host.Peer;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Linker;
+import gavel.protocol.bid.Prepared;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.close.Cut;
+import gavel.protocol.close.CutProof;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.quorum.Certificate;
+import gavel.rehearsal.sim.cast.Keys;
+import gavel.rehearsal.sim.cast.Size;
+import gavel.rehearsal.sim.world.Disk;
+import gavel.rehearsal.workload.BidRow;
+import gavel.rehearsal.workload.Recipe;
+import gavel.rehearsal.workload.Scenario;
+import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.Workload;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import gavel.wire.Wire;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.*;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.*;
+import java.util.random.RandomGenerator;
+import java.util.stream.*;
+
+/**
+ * The standard day's close on 21 modelled machines 20 ms apart, which takes a few real cores and a heap of 9 GB. The opening
+ * and the tally are the real ones, and each event and job takes its real processor time. The lanes, the log, the disk and the
+ * network are models, and the code is warm, so this compares versions and does not replace a rehearsal.
+ *
+ * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code gone} (validators that stop 3 s before the close) and
+ * {@code slower} (how many times slower the modelled cores are).
+ */
+public class CloseSpeed {
+    static final long MS = 1_000_000;
+    static final long CLOSE_NS = 125_000 * MS;
+    static final long TRIP_NS = 10 * MS;
+    static final long LOG_NS = 40 * MS;
+    static final long CUT_NS = CLOSE_NS + 200 * MS;
+    static final long MESSAGE_NS = 15_000;
+    static final int BATCH_MS = 20;
+    static final int RECEIPT_MS = 120;
+    static final int WORKER_CORES = 3;
+    static final double SLOWER = Double.parseDouble(System.getProperty("slower", "1.6"));
+    static final AtomicLong EVENTS = new AtomicLong();
+
+    record Event(long atNs, long number, Runnable action) {}
+
+    record Sent(List<Prepared> bids, CheckedBatch batch) {}
+
+    final Keys keys = Keys.of(new Size(21, 14, 1));
+    final Ledger ledger = new Ledger(keys.cluster());
+    final Queue<Event> log = agenda();
+    final Map<LaneId, List<CheckedBatch>> firm = new TreeMap<>();
+    final Map<LaneId, LongStream.Builder> amounts = new TreeMap<>();
+    final List<Machine> machines = new ArrayList<>();
+    final Map<String, Long> spentNs = new ConcurrentSkipListMap<>();
+    final Auction auction;
+
+    CloseSpeed(Workload day) {
+        Random random = new Random();
+        List<SigningKey> traders =
+                day.accounts().stream().map(_ -> SigningKey.generate(random)).toList();
+        Listing listing = new Listing(
+                "day",
+                CLOSE_NS,
+                day.lots().stream().map(lot -> Listing.Lot.named(lot.name())).toList());
+        Sealer sealer = new Sealer(keys.cluster(), listing.id(keys.cluster()));
+        order(new Instruction.Enrol(IntStream.range(0, traders.size())
+                .mapToObj(at -> new Instruction.Enrolment("account-" + at, traders.get(at).verifyingKey(), Optional.empty()))
+                .toList()));
+        order(new Instruction.Credit("funds", IntStream.range(0, traders.size())
+                .mapToObj(at -> new Instruction.Transfer("account-" + at, new Money(1 + day.accounts().get(at).funds())))
+                .toList()));
+        order(new Instruction.ListAuction(
+                listing, sealer.reserves(Collections.nCopies(day.lots().size(), Money.ZERO), random)));
+        auction = ledger.auction(sealer.auction()).orElseThrow();
+        planBids(day, sealer, traders);
+        submit(CUT_NS, new Command.CloseShard(new CutProof(auction.id(), 0, new Cut(List.of()), new Certificate(List.of()))));
+        IntStream.rangeClosed(1, 21).forEach(number -> machines.add(new Machine(number)));
+    }
+
+    public static void main(String[] args) {
+        Fields.warmUp();
+        Recipe recipe = Recipe.standard(Double.parseDouble(System.getProperty("scale", "1")), Long.getLong("seed", System.nanoTime()));
+        new CloseSpeed(StandardDay.make(recipe, 21, 14, Scenario.CALM)).run();
+    }
+
+    /** No message takes less than a trip, so the machines can run side by side for that long. */
+    void run() {
+        List<Machine> living = machines.subList(Integer.getInteger("gone", 0), 21);
+        for (long nowNs = 0; !living.stream().allMatch(Machine::hasResult); nowNs += TRIP_NS) {
+            long untilNs = nowNs + TRIP_NS;
+            while (!log.isEmpty() && log.peek().atNs() <= nowNs) {
+                log.remove().action().run();
+            }
+            (nowNs < CLOSE_NS - 3_000 * MS ? machines : living).parallelStream().forEach(machine -> machine.runUntil(untilNs));
+        }
+        amounts.forEach((lane, builder) -> {
+            long[] cents = builder.build().toArray();
+            if (!living.stream().allMatch(it -> Arrays.equals(it.opening.opened().orElseThrow().amounts(lane), cents))) {
+                throw new AssertionError("wrong amounts in lane " + lane);
+            }
+        });
+        List<CloseTimes.Times> times = living.stream()
+                .map(it -> it.self.closeTimes().latest().orElseThrow())
+                .sorted(Comparator.comparing(it -> it.steps().get(CloseTimes.Step.AMOUNTS)))
+                .toList();
+        CloseTimes.Times median = times.get(times.size() / 2);
+        System.out.println("ms after the close: " + median);
+        System.out.println("ms of processor time: " + median.cpuMs());
+        System.out.println("ms of processor time in the day, in all: " + machines.stream().mapToLong(Machine::cpuNs).sum() / MS);
+        spentNs.forEach((kind, ns) -> System.out.print(ns < 21 * 5 * MS ? "" : kind + " " + ns / 21 / MS + "; "));
+        System.out.println();
+    }
+
+    void planBids(Workload day, Sealer sealer, List<SigningKey> traders) {
+        SortedMap<Integer, Map<LaneId, List<Sealer.Value>>> ticks = new TreeMap<>();
+        day.bids().forEach((BidRow row) -> ticks.computeIfAbsent(Math.floorDiv(row.atMs(), BATCH_MS) * BATCH_MS, _ -> new TreeMap<>())
+                .computeIfAbsent(new LaneId(row.account() % 21 + 1, 1), _ -> new ArrayList<>())
+                .add(Sealer.Value.bid(new Sealer.Bidder(traders.get(row.account()), 0), row.lot(), Line.numbered(row.row()),
+                        Revision.at(0), Entries.NO_MARK, new Money(row.amount()), new Money(row.deposit()))));
+        Linker linker = new Linker(_ -> true);
+        Map<LaneId, BatchHeader> tops = new HashMap<>();
+        Queue<List<Sent>> unanswered = new ArrayDeque<>();
+        ticks.headMap(0).forEach((atMs, byLane) -> {
+            List<Sent> sent = List.copyOf(byLane.entrySet()).parallelStream()
+                    .map(lane -> batch(sealer, linker, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + atMs * MS))
+                    .toList();
+            byLane.forEach((lane, values) -> values.forEach(value ->
+                    amounts.computeIfAbsent(lane, _ -> LongStream.builder()).add(value.amount().orElseThrow().cents())));
+            for (Sent one : sent) {
+                CheckedBatch batch = one.batch();
+                LaneId lane = batch.batch().header().lane();
+                tops.put(lane, batch.batch().header());
+                add(log, atMs > -RECEIPT_MS ? CUT_NS : CLOSE_NS + (atMs + RECEIPT_MS) * MS,
+                        () -> firm.computeIfAbsent(lane, _ -> new ArrayList<>()).add(batch));
+            }
+            unanswered.add(System.getProperty("links", "true").equals("true") ? sent : List.of());
+            if (unanswered.size() > RECEIPT_MS / BATCH_MS) {
+                unanswered.remove().parallelStream().forEach(one -> acknowledge(linker, one));
+            }
+        });
+    }
+
+    Sent batch(Sealer sealer, Linker linker, LaneId lane, BatchHeader top, List<Sealer.Value> values, long stampNs) {
+        // A burst that would overfill a batch loses its end.
+        values.subList(Math.min(values.size(), 2048), values.size()).clear();
+        List<Prepared> bids = sealer.prepare(values, false, new Random());
+        bids.forEach(linker::link);
+        BatchHeader header = new BatchHeader(auction.id(), 0, lane, top == null ? 1 : top.number() + 1, top == null ? 0 : top.end(),
+                bids.size(), Digest.ZERO, Digest.ZERO, BatchHeader.NO_AIM, List.of());
+        return new Sent(bids, CheckedBatch.vouchedFor(new StampedBatch(header, stampNs, Prepared.signed(bids))));
+    }
+
+    static void acknowledge(Linker linker, Sent sent) {
+        BatchHeader header = sent.batch().batch().header();
+        MerkleTree tree = sent.batch().batch().entries().tree();
+        CertifiedHeader acked = new CertifiedHeader(
+                new ReceiptHeader(header.auction(), 0, header.lane(), header.number() + 1, header.end(), 0, Digest.ZERO,
+                        new ReceiptHeader.Link(Digest.ZERO, tree.root(), 1)),
+                new Certificate(List.of()));
+        for (int index = 0; index < sent.bids().size(); index++) {
+            linker.acknowledged(sent.bids().get(index), new Receipt(acked, tree.path(index)));
+        }
+    }
+
+    void order(Instruction instruction) {
+        ledger.apply(List.of(Order.sign(keys.cluster(), keys.exchange(), 1, new Order.After(Long.MAX_VALUE, instruction))));
+    }
+
+    void submit(long atNs, Command command) {
+        add(log, atNs, () -> {
+            if (ledger.wants(command)) {
+                ledger.apply(List.of(command));
+                machines.forEach(machine -> add(machine.events, atNs, machine::advance));
+            }
+        });
+    }
+
+    static Queue<Event> agenda() {
+        return new PriorityBlockingQueue<>(1, Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
+    }
+
+    static void add(Queue<Event> agenda, long atNs, Runnable action) {
+        agenda.add(new Event(atNs, EVENTS.incrementAndGet(), action));
+    }
+
+    /** One core for the core thread and the network, and three for jobs. */
+    final class Machine implements Host, FirmLanes {
+        final Queue<Event> events = agenda();
+        final Queue<Event> jobsByPriority = agenda();
+        final Disk disk = new Disk(true);
+        final Random random = new Random();
+        final Self self;
+        final Opening opening;
+        final Tallying tallying;
+        long nowNs;
+        long cpuNs;
+        int running;
+
+        Machine(int number) {
+            self = new Self(keys.cluster(), new Peer(number, 0), keys.identity(number), this);
+            self.activate();
+            Consumer<Command> toLog = command -> submit(nowNs + LOG_NS, command);
+            opening = new Opening(self, keys.share(number), auction, this, toLog, this::advance);
+            tallying = new Tallying(self, auction, this, opening::opened, new Results(self), toLog, () -> {});
+            self.repeat(Timer.HEARTBEAT.duration(), () -> {
+                self.broadcast(new Message.Heartbeat(nowNs, true, Opening.backlogNs(List.of(opening)), false, Integer.MAX_VALUE, 80_000));
+                return true;
+            });
+            self.repeat(Duration.ofMillis(2 * BATCH_MS), () -> {
+                advance();
+                return nowNs < CLOSE_NS;
+            });
+            add(events, CLOSE_NS, () -> reach(CloseTimes.Step.SEAL));
+        }
+
+        void advance() {
+            opening.advance();
+            tallying.advance();
+            auction.closeEntry().ifPresent(_ -> reach(CloseTimes.Step.CLOSE_ENTRY));
+            auction.unlock().ifPresent(_ -> reach(CloseTimes.Step.UNLOCK));
+            opening.opened().ifPresent(_ -> reach(CloseTimes.Step.AMOUNTS));
+        }
+
+        void reach(CloseTimes.Step step) {
+            self.closeTimes().reach(auction.listing(), step);
+        }
+
+        boolean hasResult() {
+            return opening.isFinished() && self.closeTimes().latest().orElseThrow().steps().containsKey(CloseTimes.Step.RESULT);
+        }
+
+        void runUntil(long untilNs) {
+            nowNs = Math.max(nowNs, untilNs - TRIP_NS);
+            while (nowNs < untilNs && events.element().atNs() < untilNs) {
+                Event event = events.remove();
+                nowNs = Math.max(nowNs, event.atNs());
+                long tookNs = time("core thread", event.action());
+                nowNs += tookNs;
+                for (; running < WORKER_CORES && !jobsByPriority.isEmpty(); running++) {
+                    jobsByPriority.remove().action().run();
+                }
+            }
+        }
+
+        long time(String kind, Runnable action) {
+            long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            action.run();
+            long tookNs = (long) (SLOWER * (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs));
+            cpuNs += tookNs;
+            spentNs.merge((nowNs < CLOSE_NS ? "before, " : "after, ") + kind, tookNs, Long::sum);
+            return tookNs;
+        }
+
+        void receive(Peer from, byte[] bytes) {
+            nowNs += MESSAGE_NS;
+            self.liveness().heard(from.validator());
+            switch (Wire.decode(Message.class, bytes)) {
+                case OpeningMessage it -> opening.onMessage(from, it);
+                case TallyMessage it -> tallying.onMessage(from, it);
+                case Message.Heartbeat it -> self.liveness().heartbeat(from.validator(), it);
+                default -> {}
+            }
+        }
+
+        @Override
+        public <T> void work(Priority priority, Supplier<T> job, Consumer<T> then) {
+            add(jobsByPriority, priority.ordinal(), () -> {
+                List<T> result = new ArrayList<>();
+                add(events, nowNs + time(job.getClass().getSimpleName().replaceAll("\\$.*(.{5})", "@$1"), () -> result.add(job.get())), () -> {
+                    running--;
+                    then.accept(result.getFirst());
+                });
+            });
+        }
+
+        @Override
+        public void send(List<Peer> to, Message message) {
+            byte[] bytes = Wire.encode(Message.class, message);
+            for (Peer peer : to) {
+                Machine other = machines.get(peer.validator() - 1);
+                add(other.events, nowNs + (other == this ? 0 : TRIP_NS), () -> other.receive(self.peer(), bytes));
+            }
+        }
+
+        /** With 7 gone, receipts leave nothing in the last seconds. */
+        @Override
+        public int spareWorkers() {
+            return Integer.getInteger("gone", 0) > 0 && nowNs > CLOSE_NS - 3_000 * MS ? 0 : 1;
+        }
+
+        @Override public long wallNs() { return nowNs; }
+
+        @Override public long monotonicNs() { return nowNs; }
+
+        @Override public long cpuNs() { return cpuNs; }
+
+        @Override public void after(Duration delay, Runnable action) { add(events, nowNs + delay.toNanos(), action); }
+
+        @Override public Store store() { return disk; }
+
+        @Override public int workers() { return WORKER_CORES + 1; }
+
+        @Override public RandomGenerator random() { return random; }
+
+        @Override public List<LaneId> lanes() { return List.copyOf(firm.keySet()); }
+
+        @Override public List<CheckedBatch> firm(LaneId lane) { return firm.get(lane); }
+
+        @Override public boolean complete(LaneId lane) { return complete(); }
+
+        @Override public boolean complete() { return auction.cut(0).isPresent(); }
+    }
+}
