@@ -1,5 +1,11 @@
 package gavel.core.opening;
 
+import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.ChunkId;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
+import java.util.Map;
 import gavel.core.opening.ChunkState.Open;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
@@ -12,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the links of each chunk's heads as soon as those are open, until it has every amount. */
 final class Follower {
-    /** Most links hang from the last chunks, so a job must not take many. */
-    private static final int CHUNKS_PER_JOB = 4;
+    /** Enough chains to follow side by side, and few enough that the last jobs end together. */
+private static final int HEADS_PER_JOB = 1024;
 
     private record Task(int number) {}
 
@@ -21,8 +27,8 @@ final class Follower {
     private final int reserves;
     private final Runnable onProgress;
     private @Nullable Unwinding unwinding;
-    private int tasks;
-    private int unfinished;
+    private final Queue<ChunkState> waiting = new ArrayDeque<>();
+private int running;
 
     Follower(Parts parts, int reserves, Runnable onProgress) {
         this.parts = parts;
@@ -34,40 +40,45 @@ final class Follower {
     Optional<Opened> advance() {
         parts.finder()
                 .takeTable()
-                .ifPresent(table -> add(() -> Jobs.job(() -> new Unwinding(table, reserves), made -> {
-                    unwinding = made;
-                    finishOne();
+                .ifPresent(table -> add(0, () -> Jobs.job(() -> new Unwinding(table, reserves), made -> {
+                    unwinding = made; onProgress.run();
                 })));
         Unwinding links = unwinding;
         if (links == null) {
             return Optional.empty();
         }
-        parts.chunks().takeNewlyOpen().stream()
-                .gather(Gatherers.windowFixed(CHUNKS_PER_JOB))
-                .forEach(open -> add(() -> follow(links, open)));
-        if (unfinished > 0 || !parts.chunks().allOpen() || parts.blinds().open().isEmpty()) {
+        waiting.addAll(parts.chunks().takeNewlyOpen());
+for (int task = 0; task < parts.self().host().workers() && !waiting.isEmpty(); task++) {
+add(task, () -> follow(links));
+}
+if (running > 0 || !waiting.isEmpty() || !parts.chunks().allOpen() || parts.blinds().open().isEmpty()) {
             return Optional.empty();
         }
         unwinding = null;
         return Optional.of(links.opened());
     }
 
-    private Optional<Job<?>> follow(Unwinding links, List<ChunkState> open) {
-        return Jobs.job(
-                () -> {
-                    open.forEach(state -> links.follow(state.id, ((Open) state.stage()).heads()));
-                    return open;
-                },
-                _ -> finishOne());
-    }
+    private Optional<Job<?>> follow(Unwinding links) {
+if (waiting.isEmpty()) {
+return Optional.empty();
+}
+Map<ChunkId, OpenedHeads> taken = new HashMap<>();
+for (int heads = 0; heads < HEADS_PER_JOB && !waiting.isEmpty(); ) {
+ChunkState state = waiting.remove();
+taken.put(state.id, ((Open) state.stage()).heads());
+heads += state.headCount(parts.heads());
+}
+running++;
+return Jobs.job(() -> {
+links.follow(taken);
+return taken;
+}, _ -> {
+running--;
+onProgress.run();
+});
+}
 
-    private void add(Jobs.Plan plan) {
-        unfinished++;
-        parts.jobs().add(Step.FOLLOW, parts.self().validator(), new Task(tasks++), plan);
-    }
-
-    private void finishOne() {
-        unfinished--;
-        onProgress.run();
-    }
+private void add(int task, Jobs.Plan plan) {
+parts.jobs().add(Step.FOLLOW, parts.self().validator(), new Task(task), plan);
+}
 }

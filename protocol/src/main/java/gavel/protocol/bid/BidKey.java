@@ -32,37 +32,31 @@ public record BidKey(long high, long low) {
      * @param startOfU its first four bytes, so that a guessed key can be tried on only one bid at a time
      */
     public byte[] mask(int startOfU, byte[] bytes) {
-        byte[] mask =
-                BODY.start().digest(followedBy(Integer.BYTES).putInt(startOfU).array());
-        for (int i = 0; i < mask.length; i++) {
-            mask[i] ^= bytes[i];
-        }
-        return mask;
-    }
+return mask(startOfU, Digest.read(bytes, 0)).bytes();
+}
+
+/** The same for 32 bytes that are held as four words. */
+public Digest mask(int startOfU, Digest words) {
+Digest mask = BODY.hashWords(high, low, (long) startOfU << Integer.SIZE, SIZE + Integer.BYTES);
+return new Digest(words.w0() ^ mask.w0(), words.w1() ^ mask.w1(), words.w2() ^ mask.w2(), words.w3() ^ mask.w3());
+}
 
     /** This bid's link to the bid at that position, which has that key. */
     Link linkTo(long position, BidKey target) {
-        ByteBuffer mask = linkMask(position);
-        return new Link(position, target.high ^ mask.getLong(), target.low ^ mask.getLong());
-    }
+        BidKey masked = follow(new Link(position, target.high, target.low));
+return new Link(position, masked.high, masked.low);
+}
 
     /** The key in this bid's link. */
     public BidKey follow(Link link) {
-        ByteBuffer mask = linkMask(link.position());
-        return new BidKey(link.high() ^ mask.getLong(), link.low() ^ mask.getLong());
-    }
+        Digest mask = LINK.hashWords(high, low, link.position(), SIZE + Long.BYTES);
+return new BidKey(link.high() ^ mask.w0(), link.low() ^ mask.w1());
+}
 
     @Override
     public String toString() {
         return "a bid's key";
     }
 
-    private ByteBuffer linkMask(long position) {
-        return ByteBuffer.wrap(
-                LINK.start().digest(followedBy(Long.BYTES).putLong(position).array()));
-    }
-
-    private ByteBuffer followedBy(int bytes) {
-        return ByteBuffer.allocate(SIZE + bytes).putLong(high).putLong(low);
-    }
+    
 }

@@ -1,5 +1,6 @@
 package gavel.protocol.bid;
 
+import gavel.wire.Digest;
 import gavel.protocol.Money;
 import java.nio.ByteBuffer;
 
@@ -23,13 +24,17 @@ public record Content(long cents, int megawatts) {
     }
 
     public static Content decode(byte[] plaintext) {
-        ByteBuffer in = ByteBuffer.wrap(plaintext);
-        long cents = in.getLong();
-        long megawatts = in.getLong();
+        return decode(Digest.read(plaintext, 0));
+}
+
+/** Of 32 bytes that are held as four words. */
+public static Content decode(Digest plaintext) {
+long cents = plaintext.w0();
+long megawatts = plaintext.w1();
         boolean sound = Money.inRange(cents)
                 && megawatts >= 0
                 && megawatts <= Integer.MAX_VALUE
-                && Layout.isZero(plaintext, in.position(), SIZE);
+                && plaintext.w2() == 0 && plaintext.w3() == 0;
         return sound ? new Content(cents, (int) megawatts) : NONE;
     }
 

@@ -67,7 +67,7 @@ public final class EvidenceCheck {
                 .forEach(id -> Optional.ofNullable(byId.get(id))
                         .flatMap(chunk -> chunk.open(key, run.apply(id), heads))
                         .ifPresent(opened -> {
-                            unwinding.follow(id, opened);
+                            unwinding.follow(Map.of(id, opened));
                             proved.add(id);
                         }));
         for (ChunkId id : ids) {

@@ -32,7 +32,12 @@ public final class Heads {
         return Places.of(lane(id).needless().get(id.start(), id.end()));
     }
 
-    /** Those among them that must get no share. */
+    /** How many those are. */
+public int needlessIn(ChunkId id) {
+return lane(id).needless().get(id.start(), id.end()).cardinality();
+}
+
+/** Those among them that must get no share. */
     public Places forbidden(ChunkId id) {
         return Places.of(lane(id).forbidden().get(id.start(), id.end()));
     }

@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.wire.Digest;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
@@ -49,9 +50,11 @@ final class LinkRows {
         }
     }
 
-    private record Page(Lane lane, int firstPlace) {}
+    // By page.
+private Lane[] lanes = {};
+private int[] firstPlaces = {};
 
-    private final List<Page> pages = new ArrayList<>();
+private int pages;
     private final PagedRows words;
 
     LinkRows(PagedRows.Overflow overflow) {
@@ -63,8 +66,13 @@ final class LinkRows {
         int page = lane.length / PAGE_ROWS;
         if (lane.length % PAGE_ROWS == 0) {
             lane.pages = page < lane.pages.length ? lane.pages : Arrays.copyOf(lane.pages, 2 * page + 1);
-            lane.pages[page] = pages.size();
-            pages.add(new Page(lane, lane.length));
+            if (pages == lanes.length) {
+lanes = Arrays.copyOf(lanes, 2 * pages + 1);
+firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
+}
+lanes[pages] = lane;
+firstPlaces[pages] = lane.length;
+lane.pages[page] = pages++;
         }
         int row = lane.row(lane.length++);
         words.growTo(row);
@@ -88,11 +96,11 @@ final class LinkRows {
     }
 
     Lane lane(int row) {
-        return pages.get(row / PAGE_ROWS).lane();
+        return lanes[row / PAGE_ROWS];
     }
 
     int place(int row) {
-        return pages.get(row / PAGE_ROWS).firstPlace() + row % PAGE_ROWS;
+        return firstPlaces[row / PAGE_ROWS] + row % PAGE_ROWS;
     }
 
     /** By lane and then by place, which is the same order at every validator, whatever the stamps. */
@@ -123,12 +131,13 @@ final class LinkRows {
         set(row, NEXT_AND_FROM, pair(next(row), from));
     }
 
-    Content open(int row, BidKey key) {
-        ByteBuffer body = ByteBuffer.allocate(Content.SIZE);
-        for (int word = 0; word < BODY_WORDS; word++) {
-            body.putLong(get(row, word));
-        }
-        return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body.array()));
+    /** Reads both ends of a row, to bring it into the cache. The sum is there only so that the reads are kept. */
+long touch(int row) {
+return get(row, 0) + get(row, WORDS - 1) ;}
+
+Content open(int row, BidKey key) {
+        Digest body = new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
+return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body));
     }
 
     /** The key in the link of a row that {@code key} opens, given the position that the link names. */

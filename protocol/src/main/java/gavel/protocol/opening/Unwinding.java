@@ -1,5 +1,10 @@
 package gavel.protocol.opening;
 
+import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import java.util.ArrayList;
+import java.util.Map;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.protocol.bid.Amounts;
@@ -19,7 +24,13 @@ import java.util.stream.Collectors;
  * <p>No two heads reach one position, so chunks may be followed side by side.
  */
 public final class Unwinding {
-    private final HeadTable table;
+    private static final int CHAINS_AT_ONCE = 64;
+
+/** A row that has opened, with its key and the row that its link decides. */
+private record Reached(int row, BidKey key, int target) {}
+
+private final AtomicLong touched = new AtomicLong();
+private final HeadTable table;
     private final LinkRows rows;
     private final Heads heads;
 
@@ -46,7 +57,14 @@ public final class Unwinding {
         return heads;
     }
 
-    public void follow(ChunkId chunk, OpenedHeads opened) {
+    /** The more heads it is given, the less each link costs. */
+public void follow(Map<ChunkId, OpenedHeads> chunks) {
+List<Reached> reached = new ArrayList<>();
+chunks.forEach((chunk, opened) -> begin(chunk, opened, reached));
+followChains(reached.iterator());
+}
+
+private void begin(ChunkId chunk, OpenedHeads opened, List<Reached> chains) {
         List<OpenedHeads.Head> all = opened.all();
         Lane lane = chunk.lane().map(table.lanes::get).orElse(null);
         int[] positions = heads.needless(chunk)
@@ -56,7 +74,7 @@ public final class Unwinding {
             if (lane == null) {
                 reserves[place] = all.get(i).content().cents();
             } else {
-                follow(lane.row(place), all.get(i));
+                begin(lane.row(place), all.get(i), chains);
             }
         }
     }
@@ -70,25 +88,53 @@ public final class Unwinding {
                 reserves);
     }
 
-    private void follow(int row, OpenedHeads.Head head) {
+    private void begin(int row, OpenedHeads.Head head, List<Reached> chains) {
         if (put(row, head.content()) && head.key().isPresent()) {
             if (table.isInSet(row)) {
                 followSet(row, head.key().get());
-            } else {
-                followChain(row, head.key().get());
+            } else if (rows.next(row) != NONE) {
+chains.add(new Reached(row, head.key().get(), rows.next(row)));
             }
         }
     }
 
-    private void followChain(int head, BidKey headsKey) {
-        BidKey key = headsKey;
-        for (int row = head, target = rows.next(head); target != NONE; row = target, target = rows.next(row)) {
-            key = rows.follow(row, key, Link.position(rows.lane(target).id, rows.place(target)));
-            if (!put(target, rows.open(target, key))) {
-                return;
-            }
-        }
-    }
+    /** A step along each in turn. One chain alone would wait for the memory at every link, and these wait together. */
+private void followChains(Iterator<Reached> heads) {
+Reached[] chains = new Reached[CHAINS_AT_ONCE];
+for (int count = 0; count > 0 || heads.hasNext(); count = step(chains, count)) {
+while (count < chains.length && heads.hasNext()) {
+chains[count++] = heads.next();
+}
+touch(chains, count);
+}
+}
+
+private void touch(Reached[] chains, int count) {
+long sum = 0;
+for (int i = 0; i < count; i++) {
+int row = chains[i].target();
+sum += rows.touch(row) + cents[rows.lane(row).number][rows.place(row)];
+}
+touched.setPlain(sum);
+}
+
+/** Returns how many go on, which it leaves at the front. */
+private int step(Reached[] chains, int count) {
+int left = 0;
+for (int i = 0; i < count; i++) {
+Reached next = step(chains[i]);
+if (next.target() != NONE) {
+chains[left++] = next;
+}
+}
+return left;
+}
+
+private Reached step(Reached from) {
+int row = from.target();
+BidKey key = rows.follow(from.row(), from.key(), Link.position(rows.lane(row).id, rows.place(row)));
+return new Reached(row, key, put(row, rows.open(row, key)) ? rows.next(row) : NONE);
+}
 
     /** From the highest index down. A key is tried on every entry at an index, and the first that it opens gives the next. */
     private void followSet(int commit, BidKey commitsKey) {

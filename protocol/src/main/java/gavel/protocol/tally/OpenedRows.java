@@ -27,8 +27,8 @@ final class OpenedRows {
     private final long[] cents;
     private final int[] mws;
 
-    /** A valid bid is {@link Status#LOST} here, even if it wins. */
-    private final Status[] statuses;
+    private final BitSet overLimit;
+private final Optional<Delivery> delivery;
 
     OpenedRows(HashedPages run, int fromLeaf, int toLeaf, Contents contents, BitSet overLimit) {
         this.contents = contents;
@@ -40,15 +40,16 @@ final class OpenedRows {
         this.slots = run.slots(first, run.paging.firstRow(toLeaf));
         this.cents = new long[slots.length];
         this.mws = new int[slots.length];
-        this.statuses = new Status[slots.length];
+        this.overLimit = overLimit;
+this.delivery = lot.delivery();
         run.read(contents, first, cents, mws);
-        Optional<Delivery> delivery = lot.delivery();
+        
         for (int row = 0; row < slots.length; row++) {
             if (!lot.takes(mws[row])) {
                 cents[row] = Amounts.UNOPENABLE;
                 mws[row] = 0;
             }
-            statuses[row] = overLimit.get(slots[row]) ? Status.UNFUNDED : judge(row, delivery);
+            
         }
     }
 
@@ -56,7 +57,7 @@ final class OpenedRows {
     Optional<Offer> best() {
         long bestCents = Amounts.UNOPENABLE;
         for (int row = 0; row < cents.length; row++) {
-            bestCents = isValid(row) ? Math.max(bestCents, cents[row]) : bestCents;
+            bestCents = cents[row] > bestCents && isValid(row) ? cents[row] : bestCents;
         }
         return Arrays.stream(tiedAt(bestCents))
                 .mapToObj(row -> new Offer(
@@ -129,7 +130,7 @@ final class OpenedRows {
         ByteBuffer bytes = ByteBuffer.allocate(pageRows(first) * ProvedPage.VERDICT_BYTES);
         for (int i = 0; i < pageRows(first); i++) {
             int wonMw = mws[first + i] == 0 ? 0 : filledMw[filledAt + i];
-            Status status = wonMw > 0 ? Status.WON : statuses[first + i];
+            Status status = wonMw > 0 ? Status.WON : status(first + i);
             bytes.putInt(mws[first + i]).putInt(wonMw).put((byte) status.ordinal());
         }
         return Optional.of(bytes.array());
@@ -139,7 +140,11 @@ final class OpenedRows {
         return Math.min(Page.ROWS, cents.length - first);
     }
 
-    private Status judge(int row, Optional<Delivery> delivery) {
+    /** A valid bid is {@link Status#LOST} here, even if it wins. It misses the cache, and a whole lot needs it of only a few rows. */
+private Status status(int row) {
+if (overLimit.get(slots[row])) {
+return Status.UNFUNDED;
+}
         long depositCents = standings.hasCreditLimit() ? Long.MAX_VALUE : register.depositCents(slots[row]);
         long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
                 ? cents[row]
@@ -148,7 +153,7 @@ final class OpenedRows {
     }
 
     private boolean isValid(int row) {
-        return statuses[row] == Status.LOST;
+        return status(row) == Status.LOST;
     }
 
     /** The valid rows with exactly this amount, in the order in which they win. */

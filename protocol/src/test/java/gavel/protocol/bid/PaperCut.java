@@ -97,12 +97,12 @@ final class PaperCut {
             Entries all = Entries.concat(
                     batches.stream().map(checked -> checked.batch().entries()).toList());
             ChunkId chunk = ChunkId.first(Optional.of(lane));
-            unwinding.follow(
+            unwinding.follow(Map.of(
                     chunk,
                     OpenedHeads.of(
                             Arrays.stream(unwinding.heads().needless(chunk).rest(all.count()))
                                     .mapToObj(place -> head(all, place))
-                                    .toList()));
+                                    .toList())));
         });
         return unwinding.opened();
     }
