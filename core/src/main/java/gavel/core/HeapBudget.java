@@ -35,9 +35,8 @@ final class HeapBudget {
         int weight = lotsWeight();
         for (AuctionRun run : runs) {
             weight += IntStream.rangeClosed(1, self.cluster().size())
-                            .map(run.lanes()::taken)
-                            .sum()
-                    - run.lanes().unfiled();
+                    .map(run.lanes()::taken)
+                    .sum();
         }
         long heapBytes = self.host().heapBytes();
         self.heapSpace()

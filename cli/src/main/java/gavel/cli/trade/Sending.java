@@ -11,6 +11,7 @@ import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.Bids;
+import gavel.client.trader.BookNotSet;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
@@ -81,7 +82,8 @@ abstract class Sending extends TraderAction {
             throw explained(e);
         } catch (ClusterException e) {
             if (e.isRefusal()
-                    || !(request instanceof Request.Place)
+                    || e instanceof BookNotSet
+                    || !(request instanceof Request.Place || request instanceof Request.Book)
                     || consent().kinds().contains(Slip.Kind.UNREAD)) {
                 throw e;
             }

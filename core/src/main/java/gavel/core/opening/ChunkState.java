@@ -44,7 +44,7 @@ final class ChunkState {
     }
 
     /** An opener's latest proposal, the answer given to it, and the sums that were taken over it. */
-    record Offer(Propose proposal, Confirm confirm, Fold fold, KeyCheck keyCheck) {}
+    record Offer(Propose proposal, Confirm confirm, Fold fold, Optional<KeyCheck> keyCheck) {}
 
     /** A verified combination. Those who confirmed it can check its keys. */
     record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {}
@@ -85,7 +85,7 @@ final class ChunkState {
     }
 
     int headCount(Heads heads) {
-        return source.size() - heads.needless(id).count();
+        return source.size() - heads.needlessIn(id);
     }
 
     /** Where under a quarter of the entries carry a link, few will get one either. */

@@ -145,7 +145,7 @@ final class CombinationStore {
         IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
         Optional<KeyCheck> keyCheck = state.confirmed(
                         whole.combination().skips(), whole.combination().claim())
-                .map(Offer::keyCheck);
+                .flatMap(Offer::keyCheck);
         return state.advancingJob(() -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
             verified.ifPresentOrElse(
                     next -> keep(state, sender, whole, next),

@@ -23,6 +23,7 @@ final class Deferral {
 
     private final Self self;
     private final long closeNs;
+    private int addedSinceCount;
     private final NavigableSet<ChunkState> waiting =
             new TreeSet<>(Comparator.<ChunkState>comparingLong(state -> state.source.stampNs())
                     .thenComparing(state -> state.id));
@@ -34,7 +35,9 @@ final class Deferral {
 
     /** Takes the chunk and returns true, if waiting is likely to pay. */
     boolean holdBack(ChunkState state, Heads heads) {
-        return state.expectsLinks(heads) && waiting.add(state);
+        boolean holds = state.expectsLinks(heads) && waiting.add(state);
+        addedSinceCount += holds ? state.headCount(heads) : 0;
+        return holds;
     }
 
     void remove(ChunkState state) {
@@ -60,6 +63,10 @@ final class Deferral {
 
     /** The oldest chunks, for as long as too many heads are waiting: in all, or for one owner, whose lanes they would stop. */
     List<ChunkState> takeExcess(Heads heads) {
+        if (addedSinceCount <= self.host().threshold(Threshold.DEFERRED_HEADS) / 32) {
+            return List.of();
+        }
+        addedSinceCount = 0;
         List<ChunkState> due = new ArrayList<>();
         Map<Integer, Integer> byOwner = new HashMap<>();
         int inAll = 0;

@@ -1,25 +1,23 @@
 package gavel.core.opening;
 
-import gavel.protocol.opening.OpenedHeads;
-import gavel.protocol.opening.ChunkId;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashMap;
-import java.util.Map;
 import gavel.core.opening.ChunkState.Open;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
+import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.opening.OpenedHeads;
 import gavel.protocol.opening.Unwinding;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the links of each chunk's heads as soon as those are open, until it has every amount. */
 final class Follower {
     /** Enough chains to follow side by side, and few enough that the last jobs end together. */
-private static final int HEADS_PER_JOB = 1024;
+    private static final int HEADS_PER_JOB = 1024;
 
     private record Task(int number) {}
 
@@ -28,7 +26,7 @@ private static final int HEADS_PER_JOB = 1024;
     private final Runnable onProgress;
     private @Nullable Unwinding unwinding;
     private final Queue<ChunkState> waiting = new ArrayDeque<>();
-private int running;
+    private int running;
 
     Follower(Parts parts, int reserves, Runnable onProgress) {
         this.parts = parts;
@@ -40,18 +38,24 @@ private int running;
     Optional<Opened> advance() {
         parts.finder()
                 .takeTable()
-                .ifPresent(table -> add(0, () -> Jobs.job(() -> new Unwinding(table, reserves), made -> {
-                    unwinding = made; onProgress.run();
-                })));
+                .ifPresent(table -> add(
+                        0,
+                        () -> Jobs.job(() -> new Unwinding(table, reserves), made -> {
+                            unwinding = made;
+                            onProgress.run();
+                        })));
         Unwinding links = unwinding;
         if (links == null) {
             return Optional.empty();
         }
         waiting.addAll(parts.chunks().takeNewlyOpen());
-for (int task = 0; task < parts.self().host().workers() && !waiting.isEmpty(); task++) {
-add(task, () -> follow(links));
-}
-if (running > 0 || !waiting.isEmpty() || !parts.chunks().allOpen() || parts.blinds().open().isEmpty()) {
+        for (int task = 0; task < parts.self().host().workers() && !waiting.isEmpty(); task++) {
+            add(task, () -> follow(links));
+        }
+        if (running > 0
+                || !waiting.isEmpty()
+                || !parts.chunks().allOpen()
+                || parts.blinds().open().isEmpty()) {
             return Optional.empty();
         }
         unwinding = null;
@@ -59,26 +63,28 @@ if (running > 0 || !waiting.isEmpty() || !parts.chunks().allOpen() || parts.blin
     }
 
     private Optional<Job<?>> follow(Unwinding links) {
-if (waiting.isEmpty()) {
-return Optional.empty();
-}
-Map<ChunkId, OpenedHeads> taken = new HashMap<>();
-for (int heads = 0; heads < HEADS_PER_JOB && !waiting.isEmpty(); ) {
-ChunkState state = waiting.remove();
-taken.put(state.id, ((Open) state.stage()).heads());
-heads += state.headCount(parts.heads());
-}
-running++;
-return Jobs.job(() -> {
-links.follow(taken);
-return taken;
-}, _ -> {
-running--;
-onProgress.run();
-});
-}
+        if (waiting.isEmpty()) {
+            return Optional.empty();
+        }
+        Map<ChunkId, OpenedHeads> taken = new HashMap<>();
+        for (int heads = 0; heads < HEADS_PER_JOB && !waiting.isEmpty(); ) {
+            ChunkState state = waiting.remove();
+            taken.put(state.id, ((Open) state.stage()).heads());
+            heads += state.headCount(parts.heads());
+        }
+        running++;
+        return Jobs.job(
+                () -> {
+                    links.follow(taken);
+                    return taken;
+                },
+                _ -> {
+                    running--;
+                    onProgress.run();
+                });
+    }
 
-private void add(int task, Jobs.Plan plan) {
-parts.jobs().add(Step.FOLLOW, parts.self().validator(), new Task(task), plan);
-}
+    private void add(int task, Jobs.Plan plan) {
+        parts.jobs().add(Step.FOLLOW, parts.self().validator(), new Task(task), plan);
+    }
 }

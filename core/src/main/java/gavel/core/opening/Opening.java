@@ -314,7 +314,9 @@ public final class Opening {
         review(state);
         unblinder.start(List.of(state));
         combinations.fetchOverdue();
-        opener.advance();
+        if (opener.attempt(state.id).isPresent()) {
+            opener.advance();
+        }
         conclude();
     }
 

@@ -117,14 +117,16 @@ final class Sharer {
             return Optional.empty();
         }
         Propose propose = inbox.take(opener, state.id, Propose.class).orElseThrow();
-        return Jobs.job(() -> confirm(state, propose, permit.get()), confirmation -> {
+        // Sums for a check of the keys are of no use once a link has taken one of the heads away.
+        boolean keepsHeads = !state.expectsLinks(parts.heads());
+        return Jobs.job(() -> confirm(state, propose, permit.get(), keepsHeads), confirmation -> {
             confirmation.ifPresentOrElse(
                     offer -> answer(state, opener, offer), () -> parts.peers().caught(opener));
             review.accept(state);
         });
     }
 
-    private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit) {
+    private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit, boolean keepsHeads) {
         Chunk chunk = state.source.checked(propose.skipped());
         Digest claim = Combination.digest(propose.skipped(), propose.claim());
         Self self = parts.self();
@@ -147,7 +149,9 @@ final class Sharer {
                     propose,
                     confirm,
                     made.fold(),
-                    made.decoded().keyCheck(self.host().random()));
+                    Optional.of(made.decoded())
+                            .filter(_ -> keepsHeads)
+                            .map(decoded -> decoded.keyCheck(self.host().random())));
         });
     }
 

@@ -8,7 +8,6 @@ import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Open;
-import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
@@ -230,12 +229,16 @@ final class Unblinder {
         return state.advancingJob(
                 () -> {
                     Bodies bodies = state.source.bodies(locked, needless);
-                    KeyCheck check = locked.prepared()
-                            .filter(_ -> bodies.areAllCombined())
-                            .map(Prepared::check)
-                            .orElseGet(() -> new KeyCheck(
-                                    bodies.u(), bodies.blinded(), self.host().random()));
-                    return check.passes(keys, blind(locked, blinds))
+                    Scalar blind = blind(locked, blinds);
+                    return locked.prepared()
+                                    .filter(_ -> bodies.areAllCombined())
+                                    .map(ready -> ready.check().passes(keys, blind))
+                                    .orElseGet(() -> KeyCheck.passes(
+                                            bodies.u(),
+                                            bodies.blinded(),
+                                            keys,
+                                            blind,
+                                            self.host().random()))
                             ? Optional.of(unblinded(state, bodies, keys))
                             : Optional.<Unblinded>empty();
                 },

@@ -8,7 +8,6 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
 /** Numbers one auction's well-signed slots, and knows a certified batch that has each. */
 public final class SlotIndex {
@@ -33,10 +32,6 @@ public final class SlotIndex {
     /** The slot's number, or {@link SlotTable#ABSENT}. */
     public int find(Digest slot) {
         return slots.find(slot);
-    }
-
-    public void prefetch(int from, int to, IntFunction<Digest> coming) {
-        slots.prefetch(from, to, coming);
     }
 
     public Digest slot(int number) {

@@ -20,16 +20,25 @@ public final class KeyCheck {
     private final Elements sums;
 
     /** {@code random} must be fit for secrets: whoever knows the weights can pass off wrong keys. */
-    public KeyCheck(Elements u, Elements blinded, RandomGenerator random) {
-        this(Unblinding.points(u), Unblinding.points(blinded), random);
-    }
-
     KeyCheck(Points u, Points blinded, RandomGenerator random) {
         count = blinded.size();
         random.nextBytes(seed);
         List<Scalar> weights = Weights.deriveShort(seed, count);
         sums = Elements.of(
                 Group.standard().concat(Unblinding.terms(u.weightedSum(weights), blinded.weightedSum(weights))));
+    }
+
+    /** The whole check at once, which is less work in all. */
+    public static boolean passes(Elements u, Elements blinded, Elements keys, Scalar blind, RandomGenerator random) {
+        byte[] seed = new byte[32];
+        random.nextBytes(seed);
+        List<Scalar> weights = Weights.deriveShort(seed, u.size());
+        return keys.decode(u.size())
+                .map(points -> Unblinding.points(blinded).subtract(points).weightedSum(weights))
+                .map(sum ->
+                        sum.subtract(Unblinding.points(u).weightedSum(weights).multiplyPublic(blind)))
+                .filter(rest -> rest.identities().get(0))
+                .isPresent();
     }
 
     /** Whether {@link Unblinding#keys} would give these. */

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -205,7 +206,7 @@ class Tdh2Test {
                 .toList()));
         assertThat(opened(w)).isZero();
 
-        KeyCheck check = new KeyCheck(checked.u(), w, random);
+        KeyCheck prepared = new KeyCheck(Unblinding.points(checked.u()), Unblinding.points(w), random);
         Scalar z = quorum.combineScalars(
                 range(3, 16).stream().map(j -> share(j).blind(Digest.ZERO)).toList());
         Scalar ofAnotherAuction = quorum.combineScalars(
@@ -214,14 +215,15 @@ class Tdh2Test {
         Elements keys = Unblinding.keys(checked.u(), w, z);
         assertThat(opened(keys)).isEqualTo(COUNT);
         assertThat(new Unblinding(checked.u(), w).keys(z)).isEqualTo(keys);
-        assertThat(check.passes(keys, z)).isTrue();
-        for (int position = 0; position < COUNT; position++) {
-            byte[] wrong = keys.packed().clone();
-            Element.GENERATOR.write(wrong, position * Element.SIZE);
-            assertThat(check.passes(new Elements(wrong), z)).isFalse();
+        for (Predicate<Elements> check : List.<Predicate<Elements>>of(
+                given -> prepared.passes(given, z), given -> KeyCheck.passes(checked.u(), w, given, z, random))) {
+            assertThat(check).accepts(keys).rejects(replaceOne(keys), w, keys.followedBy(keys));
+            for (int position = 0; position < COUNT; position++) {
+                byte[] wrong = keys.packed().clone();
+                Element.GENERATOR.write(wrong, position * Element.SIZE);
+                assertThat(check).rejects(new Elements(wrong));
+            }
         }
-        assertThat(check.passes(replaceOne(keys), z)).isFalse();
-        assertThat(check.passes(w, z)).isFalse();
     }
 
     /** A validator that made every ciphertext of a run knows each r, so it can solve for a blind that fits any error. */

@@ -32,31 +32,30 @@ public record BidKey(long high, long low) {
      * @param startOfU its first four bytes, so that a guessed key can be tried on only one bid at a time
      */
     public byte[] mask(int startOfU, byte[] bytes) {
-return mask(startOfU, Digest.read(bytes, 0)).bytes();
-}
+        return mask(startOfU, Digest.read(bytes, 0)).bytes();
+    }
 
-/** The same for 32 bytes that are held as four words. */
-public Digest mask(int startOfU, Digest words) {
-Digest mask = BODY.hashWords(high, low, (long) startOfU << Integer.SIZE, SIZE + Integer.BYTES);
-return new Digest(words.w0() ^ mask.w0(), words.w1() ^ mask.w1(), words.w2() ^ mask.w2(), words.w3() ^ mask.w3());
-}
+    /** The same for 32 bytes that are held as four words. */
+    public Digest mask(int startOfU, Digest words) {
+        Digest mask = BODY.hashWords(high, low, (long) startOfU << Integer.SIZE, SIZE + Integer.BYTES);
+        return new Digest(
+                words.w0() ^ mask.w0(), words.w1() ^ mask.w1(), words.w2() ^ mask.w2(), words.w3() ^ mask.w3());
+    }
 
     /** This bid's link to the bid at that position, which has that key. */
     Link linkTo(long position, BidKey target) {
         BidKey masked = follow(new Link(position, target.high, target.low));
-return new Link(position, masked.high, masked.low);
-}
+        return new Link(position, masked.high, masked.low);
+    }
 
     /** The key in this bid's link. */
     public BidKey follow(Link link) {
         Digest mask = LINK.hashWords(high, low, link.position(), SIZE + Long.BYTES);
-return new BidKey(link.high() ^ mask.w0(), link.low() ^ mask.w1());
-}
+        return new BidKey(link.high() ^ mask.w0(), link.low() ^ mask.w1());
+    }
 
     @Override
     public String toString() {
         return "a bid's key";
     }
-
-    
 }

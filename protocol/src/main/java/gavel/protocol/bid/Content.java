@@ -1,7 +1,7 @@
 package gavel.protocol.bid;
 
-import gavel.wire.Digest;
 import gavel.protocol.Money;
+import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 
 /**
@@ -25,16 +25,17 @@ public record Content(long cents, int megawatts) {
 
     public static Content decode(byte[] plaintext) {
         return decode(Digest.read(plaintext, 0));
-}
+    }
 
-/** Of 32 bytes that are held as four words. */
-public static Content decode(Digest plaintext) {
-long cents = plaintext.w0();
-long megawatts = plaintext.w1();
+    /** Of 32 bytes that are held as four words. */
+    public static Content decode(Digest plaintext) {
+        long cents = plaintext.w0();
+        long megawatts = plaintext.w1();
         boolean sound = Money.inRange(cents)
                 && megawatts >= 0
                 && megawatts <= Integer.MAX_VALUE
-                && plaintext.w2() == 0 && plaintext.w3() == 0;
+                && plaintext.w2() == 0
+                && plaintext.w3() == 0;
         return sound ? new Content(cents, (int) megawatts) : NONE;
     }
 

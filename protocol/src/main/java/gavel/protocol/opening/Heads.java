@@ -33,11 +33,11 @@ public final class Heads {
     }
 
     /** How many those are. */
-public int needlessIn(ChunkId id) {
-return lane(id).needless().get(id.start(), id.end()).cardinality();
-}
+    public int needlessIn(ChunkId id) {
+        return lane(id).needless().get(id.start(), id.end()).cardinality();
+    }
 
-/** Those among them that must get no share. */
+    /** Those among them that must get no share. */
     public Places forbidden(ChunkId id) {
         return Places.of(lane(id).forbidden().get(id.start(), id.end()));
     }

@@ -1,17 +1,15 @@
 package gavel.protocol.opening;
 
-import gavel.wire.Digest;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.LaneId;
+import gavel.wire.Digest;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 
 /**
  * All that following links needs of each entry, in 64 bytes, so that it reads no disk and misses the cache once a bid. A
@@ -51,10 +49,10 @@ final class LinkRows {
     }
 
     // By page.
-private Lane[] lanes = {};
-private int[] firstPlaces = {};
+    private Lane[] lanes = {};
+    private int[] firstPlaces = {};
 
-private int pages;
+    private int pages;
     private final PagedRows words;
 
     LinkRows(PagedRows.Overflow overflow) {
@@ -67,12 +65,12 @@ private int pages;
         if (lane.length % PAGE_ROWS == 0) {
             lane.pages = page < lane.pages.length ? lane.pages : Arrays.copyOf(lane.pages, 2 * page + 1);
             if (pages == lanes.length) {
-lanes = Arrays.copyOf(lanes, 2 * pages + 1);
-firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
-}
-lanes[pages] = lane;
-firstPlaces[pages] = lane.length;
-lane.pages[page] = pages++;
+                lanes = Arrays.copyOf(lanes, 2 * pages + 1);
+                firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
+            }
+            lanes[pages] = lane;
+            firstPlaces[pages] = lane.length;
+            lane.pages[page] = pages++;
         }
         int row = lane.row(lane.length++);
         words.growTo(row);
@@ -132,12 +130,13 @@ lane.pages[page] = pages++;
     }
 
     /** Reads both ends of a row, to bring it into the cache. The sum is there only so that the reads are kept. */
-long touch(int row) {
-return get(row, 0) + get(row, WORDS - 1) ;}
+    long touch(int row) {
+        return get(row, 0) + get(row, WORDS - 1);
+    }
 
-Content open(int row, BidKey key) {
+    Content open(int row, BidKey key) {
         Digest body = new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
-return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body));
+        return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body));
     }
 
     /** The key in the link of a row that {@code key} opens, given the position that the link names. */

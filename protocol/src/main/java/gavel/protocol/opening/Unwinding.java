@@ -1,10 +1,5 @@
 package gavel.protocol.opening;
 
-import java.util.Iterator;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Gatherers;
-import java.util.ArrayList;
-import java.util.Map;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.protocol.bid.Amounts;
@@ -12,8 +7,12 @@ import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Link;
 import gavel.protocol.opening.LinkRows.Lane;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -26,11 +25,11 @@ import java.util.stream.Collectors;
 public final class Unwinding {
     private static final int CHAINS_AT_ONCE = 64;
 
-/** A row that has opened, with its key and the row that its link decides. */
-private record Reached(int row, BidKey key, int target) {}
+    /** A row that has opened, with its key and the row that its link decides. */
+    private record Reached(int row, BidKey key, int target) {}
 
-private final AtomicLong touched = new AtomicLong();
-private final HeadTable table;
+    private final AtomicLong touched = new AtomicLong();
+    private final HeadTable table;
     private final LinkRows rows;
     private final Heads heads;
 
@@ -58,13 +57,13 @@ private final HeadTable table;
     }
 
     /** The more heads it is given, the less each link costs. */
-public void follow(Map<ChunkId, OpenedHeads> chunks) {
-List<Reached> reached = new ArrayList<>();
-chunks.forEach((chunk, opened) -> begin(chunk, opened, reached));
-followChains(reached.iterator());
-}
+    public void follow(Map<ChunkId, OpenedHeads> chunks) {
+        List<Reached> reached = new ArrayList<>();
+        chunks.forEach((chunk, opened) -> begin(chunk, opened, reached));
+        followChains(reached.iterator());
+    }
 
-private void begin(ChunkId chunk, OpenedHeads opened, List<Reached> chains) {
+    private void begin(ChunkId chunk, OpenedHeads opened, List<Reached> chains) {
         List<OpenedHeads.Head> all = opened.all();
         Lane lane = chunk.lane().map(table.lanes::get).orElse(null);
         int[] positions = heads.needless(chunk)
@@ -93,48 +92,48 @@ private void begin(ChunkId chunk, OpenedHeads opened, List<Reached> chains) {
             if (table.isInSet(row)) {
                 followSet(row, head.key().get());
             } else if (rows.next(row) != NONE) {
-chains.add(new Reached(row, head.key().get(), rows.next(row)));
+                chains.add(new Reached(row, head.key().get(), rows.next(row)));
             }
         }
     }
 
     /** A step along each in turn. One chain alone would wait for the memory at every link, and these wait together. */
-private void followChains(Iterator<Reached> heads) {
-Reached[] chains = new Reached[CHAINS_AT_ONCE];
-for (int count = 0; count > 0 || heads.hasNext(); count = step(chains, count)) {
-while (count < chains.length && heads.hasNext()) {
-chains[count++] = heads.next();
-}
-touch(chains, count);
-}
-}
+    private void followChains(Iterator<Reached> heads) {
+        Reached[] chains = new Reached[CHAINS_AT_ONCE];
+        for (int count = 0; count > 0 || heads.hasNext(); count = step(chains, count)) {
+            while (count < chains.length && heads.hasNext()) {
+                chains[count++] = heads.next();
+            }
+            touch(chains, count);
+        }
+    }
 
-private void touch(Reached[] chains, int count) {
-long sum = 0;
-for (int i = 0; i < count; i++) {
-int row = chains[i].target();
-sum += rows.touch(row) + cents[rows.lane(row).number][rows.place(row)];
-}
-touched.setPlain(sum);
-}
+    private void touch(Reached[] chains, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            int row = chains[i].target();
+            sum += rows.touch(row) + cents[rows.lane(row).number][rows.place(row)];
+        }
+        touched.setPlain(sum);
+    }
 
-/** Returns how many go on, which it leaves at the front. */
-private int step(Reached[] chains, int count) {
-int left = 0;
-for (int i = 0; i < count; i++) {
-Reached next = step(chains[i]);
-if (next.target() != NONE) {
-chains[left++] = next;
-}
-}
-return left;
-}
+    /** Returns how many go on, which it leaves at the front. */
+    private int step(Reached[] chains, int count) {
+        int left = 0;
+        for (int i = 0; i < count; i++) {
+            Reached next = step(chains[i]);
+            if (next.target() != NONE) {
+                chains[left++] = next;
+            }
+        }
+        return left;
+    }
 
-private Reached step(Reached from) {
-int row = from.target();
-BidKey key = rows.follow(from.row(), from.key(), Link.position(rows.lane(row).id, rows.place(row)));
-return new Reached(row, key, put(row, rows.open(row, key)) ? rows.next(row) : NONE);
-}
+    private Reached step(Reached from) {
+        int row = from.target();
+        BidKey key = rows.follow(from.row(), from.key(), Link.position(rows.lane(row).id, rows.place(row)));
+        return new Reached(row, key, put(row, rows.open(row, key)) ? rows.next(row) : NONE);
+    }
 
     /** From the highest index down. A key is tried on every entry at an index, and the first that it opens gives the next. */
     private void followSet(int commit, BidKey commitsKey) {

@@ -149,15 +149,21 @@ final class Copies {
 
     /** Puts a range of slots in rank order. */
     void sort(int[] slots, int from, int to) {
-long[] stampsNs = new long[to - from];
-// Each comparison would otherwise wait for the memory in turn.
-Arrays.setAll(stampsNs, at -> table.get(slots[from + at], STAMP));
-int[] filed = Arrays.copyOfRange(slots, from, to);
-int[] order = IntStream.range(0, filed.length).toArray();
-        IntSort.sort(order, 0, order.length, (one, other) -> stampsNs[one] != stampsNs[other] ? stampsNs[one] < stampsNs[other] : ranksBefore(filed[one], filed[other]));
-for (int at = 0; at < order.length; at++) {
-slots[from + at] = filed[order[at]];
-}
+        long[] stampsNs = new long[to - from];
+        // Each comparison would otherwise wait for the memory in turn.
+        Arrays.setAll(stampsNs, at -> table.get(slots[from + at], STAMP));
+        int[] filed = Arrays.copyOfRange(slots, from, to);
+        int[] order = IntStream.range(0, filed.length).toArray();
+        IntSort.sort(
+                order,
+                0,
+                order.length,
+                (one, other) -> stampsNs[one] != stampsNs[other]
+                        ? stampsNs[one] < stampsNs[other]
+                        : ranksBefore(filed[one], filed[other]));
+        for (int at = 0; at < order.length; at++) {
+            slots[from + at] = filed[order[at]];
+        }
     }
 
     private Copy earlier(Copy one, Copy other) {

@@ -28,7 +28,7 @@ final class OpenedRows {
     private final int[] mws;
 
     private final BitSet overLimit;
-private final Optional<Delivery> delivery;
+    private final Optional<Delivery> delivery;
 
     OpenedRows(HashedPages run, int fromLeaf, int toLeaf, Contents contents, BitSet overLimit) {
         this.contents = contents;
@@ -41,15 +41,14 @@ private final Optional<Delivery> delivery;
         this.cents = new long[slots.length];
         this.mws = new int[slots.length];
         this.overLimit = overLimit;
-this.delivery = lot.delivery();
+        this.delivery = lot.delivery();
         run.read(contents, first, cents, mws);
-        
+
         for (int row = 0; row < slots.length; row++) {
             if (!lot.takes(mws[row])) {
                 cents[row] = Amounts.UNOPENABLE;
                 mws[row] = 0;
             }
-            
         }
     }
 
@@ -141,10 +140,10 @@ this.delivery = lot.delivery();
     }
 
     /** A valid bid is {@link Status#LOST} here, even if it wins. It misses the cache, and a whole lot needs it of only a few rows. */
-private Status status(int row) {
-if (overLimit.get(slots[row])) {
-return Status.UNFUNDED;
-}
+    private Status status(int row) {
+        if (overLimit.get(slots[row])) {
+            return Status.UNFUNDED;
+        }
         long depositCents = standings.hasCreditLimit() ? Long.MAX_VALUE : register.depositCents(slots[row]);
         long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
                 ? cents[row]
