@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times whole books of megawatt bids, from a running program and from the command line, on four validators on this machine.
+# Times whole books of megawatt bids, through each interface, on four validators on this machine. PYTHON needs httpx.
 # Arguments: rows in a book (10000), and books from the program (5). Build first, with ./gavel --version.
 set -euo pipefail
 shopt -s inherit_errexit
@@ -11,18 +11,18 @@ work=$(mktemp -d)
 cd "$work"
 export GAVEL_CLUSTER=$work/gavel-cluster/validator-1/cluster.json GAVEL_EXCHANGE_KEY=$work/gavel-cluster/exchange.key
 gavel() { "$installed/bin/gavel" "$@"; }
-trap 'gavel cluster down >/dev/null; rm -r "$work"' EXIT
+trap '[[ -z ${desk:-} ]] || kill $desk; gavel cluster down >/dev/null; rm -r "$work"' EXIT
 
 {
   gavel cluster up --validators 4
   gavel prepare
-  for account in warm program command; do
+  for account in warm program command desk; do
     gavel account create $account >key.csv
     gavel exchange enrol key.csv
   done
-  printf '%s\n' account,amount {warm,program,command},1000000000 >funds.csv
+  printf '%s\n' account,amount {warm,program,command,desk},1000000000 >funds.csv
   gavel exchange credit funds.csv --reference funds
-  printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "command,$((rows * 4))" >allowances.csv
+  printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "desk,$((rows * 7))" "command,$((rows * 4))" >allowances.csv
   gavel exchange allow allowances.csv
   printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
   gavel exchange list lots.csv --name day --close +1h --collateral limit
@@ -47,3 +47,8 @@ from_program warm 10000 3 >/dev/null
 echo "program, ms a book: $(from_program program "$rows" "$books")"
 echo "command line, ms a book:" $(for _ in 1 2 3; do from_command_line command; done)
 echo "command line after the program's books, ms: $(from_command_line program)"
+
+"$installed/bin/gavel" desk --account desk --json >desk.json &
+desk=$!
+until grep -q address desk.json; do kill -0 $desk; sleep 0.2; done
+PYTHONPATH=$root/python/src "${PYTHON:-python3}" -B "$root/benchmarks/book-speed.py" "$(grep -o 'http[^"]*' desk.json)" day "$rows" 3

@@ -15,6 +15,7 @@ from .records import Award, Bid, Booked, ListedBid, Lot, Statement, WinningBid
 from .rows import Rows, encode
 
 _RETRY_S = 0.5
+_HASHED_LINE_DIGITS = 32
 
 
 class Desk:
@@ -72,7 +73,7 @@ class Auction:
             for position, lot in enumerate(self._listing["lots"])
         ]
 
-    def set_book(self, rows: Rows, *, allow: Collection[Literal["range", "deposit", "unread"]] = ()) -> Booked:
+    def set_book(self, rows: Rows, *, allow: Collection[Literal["range", "deposit"]] = ()) -> Booked:
         """Makes the account's bids equal to the rows, all or nothing. Bids that are not among them are withdrawn.
 
         It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
@@ -161,7 +162,7 @@ class Auction:
             "quantity": bid.get("quantity"),
             "deposit": None if under_limit else Decimal(bid["deposit"]),
             "reference": bid["reference"],
-            "line": bid["line"],
+            "line": bid["line"] if len(bid["line"]) == _HASHED_LINE_DIGITS else int(bid["line"]),
         }
 
 

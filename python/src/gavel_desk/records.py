@@ -31,13 +31,14 @@ class Bid(OnLot):
     """With a `quantity` in MW, `amount` is the price for each MWh. There is no `deposit` under a credit limit.
 
     `amount` is None if a program sealed the bid so that the key cannot read it.
+    `line` is a number, or 32 hex digits for a further bid whose line Gavel chose.
     """
 
     amount: Decimal | None
     quantity: int | None
     deposit: Decimal | None
     reference: str
-    line: str
+    line: int | str
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,8 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +174,29 @@ class MegawattBidsTest {
         assertThat(bids.set(first, Consent.NONE, meanwhile).rows())
                 .extracting(Outcome.Row::verdict)
                 .containsExactly(Outcome.Verdict.OVERRIDDEN);
+        assertThat(winnings()).contains("quarter").doesNotContain("hour");
+    }
+
+    @Test
+    void aCommandThatSkipsEarlierBooksAnswersAsIfItHadReadThem() throws IOException {
+        list("limit");
+        String rows = "lot,amount,quantity,reference\nquarter,5,1,kept\n";
+        String stamp = "(?s).*kept,acknowledged,([^,]+),.*";
+        String first = gives(
+                        0, "bid set --csv " + venue.file(rows + "quarter,6,1,gone\n" + "hour,0.01,1,\n".repeat(1_000)))
+                .out()
+                .replaceAll(stamp, "$1");
+        for (int book = 0; book < 3; book++) {
+            assertThat(gives(0, "bid set --csv " + venue.file(rows)).out().replaceAll(stamp, "$1"))
+                    .isEqualTo(first);
+        }
+        try (Stream<Path> files = Files.walk(desk)) {
+            assertThat(files).anyMatch(file -> file.endsWith("shortcut"));
+        }
+        assertThat(gives(2, "bid place quarter 6 --quantity 1 --reference gone").err())
+                .contains("given before");
+        assertThat(gives(2, "bid replace gone 7 --quantity 1").err()).contains("was withdrawn");
+        assertThat(gives(0, "bid list --csv").out()).contains("gone,withdrawn", first);
         assertThat(winnings()).contains("quarter").doesNotContain("hour");
     }
 

@@ -141,17 +141,19 @@ abstract class Placing extends Sending {
         }
     }
 
+    abstract static class FromFile extends Placing {
+        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
+        Path file;
+
+        @Mixin
+        TableOptions table;
+    }
+
     @Command(
             name = "send",
             description = "Place every bid in a CSV or xlsx file. If any row has a mistake, none is sent.",
             footer = "  gavel bid send bids.xlsx --account hydro --auction 2027-03-01")
-    static final class File extends Placing {
-        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
-        private Path file;
-
-        @Mixin
-        private TableOptions table;
-
+    static final class File extends FromFile {
         @Override
         Request request(Trader trader) {
             trader.warmUp();
@@ -169,7 +171,7 @@ abstract class Placing extends Sending {
             description = "Make the account's bids equal to a CSV or xlsx file, all or nothing. "
                     + "It withdraws every bid that the file lacks, so a file with only its headings withdraws all.",
             footer = "  gavel bid set book.csv --account hydro --auction 2027-03-01")
-    static final class Book extends Placing {
+    static final class Book extends FromFile {
         /** What a script gets. The bids include those that the book withdrew. */
         record Booked(
                 List<BidRow> bids,
@@ -180,15 +182,8 @@ abstract class Placing extends Sending {
                 Optional<Digest> commit,
                 Optional<String> doubt) {}
 
-        @Parameters(paramLabel = "FILE", description = BidCommand.COLUMNS)
-        private Path file;
-
-        @Mixin
-        private TableOptions table;
-
         @Override
         Request request(Trader trader) {
-            trader.warmUp();
             return new Request.Book(rows(Wish.BOOK, file));
         }
 

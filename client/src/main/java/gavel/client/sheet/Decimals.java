@@ -23,6 +23,8 @@ public final class Decimals {
     /** What most cells hold. It has one reading, and needs none of the slower patterns. */
     private static final Pattern BARE = Pattern.compile("[1-9][0-9]{0,11}([.,][0-9]{1,2})?");
 
+    private static final Pattern BARE_COUNT = Pattern.compile("[1-9][0-9]{0,8}");
+
     private static final Pattern CURRENCY = Pattern.compile("(?i)^(€|EUR) ?| ?(€|EUR)$");
     private static final List<Pattern> READINGS = List.of(reading("\\.", ","), reading(",", "\\."));
     private static final Pattern PADDED = Pattern.compile("0[0-9]+");
@@ -74,6 +76,9 @@ public final class Decimals {
 
     /** The same for a whole number from 1 to {@code most}, which may be followed by its unit. */
     public static int whole(String text, String unit, int most) {
+        if (BARE_COUNT.matcher(text).matches() && Integer.parseInt(text) <= most) {
+            return Integer.parseInt(text);
+        }
         String plain = narrow(text);
         int unitAt = plain.length() - unit.length();
         if (plain.regionMatches(true, unitAt, unit, 0, unit.length())) {

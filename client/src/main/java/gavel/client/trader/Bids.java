@@ -102,6 +102,7 @@ public final class Bids {
 
     /** What the folder has, without the cluster. Its doubt is that of this process's last read. */
     public Statement storedStatement() {
+        var _ = auction.recall();
         return statement(auction.survey.last());
     }
 
@@ -208,6 +209,7 @@ public final class Bids {
 
     /** Any key reads a public row, so it is asked for even if the entries could not be. */
     private Survey.Reading read(Progress progress) {
+        var _ = auction.recall();
         if (auction.look(view -> view.present().lastRead().isEmpty())) {
             // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
             var _ = new ListingRead(trader, auction.info()).read(progress);

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
@@ -34,11 +35,15 @@ final class Booking {
 
     private final Origin origin;
 
+    /** By row, once its lot is known to be listed. */
+    private final long[] marks;
+
     Booking(Planner planner, List<Wish> wishes) {
         this.planner = planner;
         this.view = planner.view;
         this.timing = planner.setting.timing();
         this.wishes = wishes;
+        this.marks = new long[wishes.size()];
         this.origin = new Origin(timing.given(), Optional.empty());
     }
 
@@ -73,6 +78,7 @@ final class Booking {
     }
 
     private void plan(String lot, List<Integer> rows) {
+        rows.forEach(row -> marks[row] = planner.mark(lot, wishes.get(row).reference()));
         checkReferences(rows);
         Map<Line, Integer> taken = chooseLines(lot, rows);
         Set<Line> lines = new LinkedHashSet<>(taken.keySet());
@@ -119,15 +125,20 @@ final class Booking {
                 left,
                 taken,
                 top -> List.of(top.amount, mark(top)),
-                wish -> List.of(Optional.of(wish.ask()), planner.mark(lot, wish.reference())));
+                row -> List.of(Optional.of(wishes.get(row).ask()), marks[row]));
         // A change that names the reference may have to go without a read, to the line that its folder last saw.
         keepLines(
                 lot,
                 left,
                 taken,
                 top -> Optional.of(mark(top)).filter(mark -> mark != Entries.NO_MARK),
-                wish -> Optional.of(planner.mark(lot, wish.reference())));
-        keepLines(lot, left, taken, top -> top.amount, wish -> Optional.of(wish.ask()));
+                row -> Optional.of(marks[row]));
+        keepLines(
+                lot,
+                left,
+                taken,
+                top -> top.amount,
+                row -> Optional.of(wishes.get(row).ask()));
         long number = 1;
         for (int row : left) {
             while (taken.putIfAbsent(Line.numbered(number), row) != null) {
@@ -138,11 +149,10 @@ final class Booking {
     }
 
     private <K> void keepLines(
-            String lot,
-            List<Integer> rows,
-            Map<Line, Integer> taken,
-            Function<Word, K> ofBid,
-            Function<Wish, K> ofRow) {
+            String lot, List<Integer> rows, Map<Line, Integer> taken, Function<Word, K> ofBid, IntFunction<K> ofRow) {
+        if (rows.isEmpty()) {
+            return;
+        }
         Map<K, Deque<Line>> free = new HashMap<>();
         for (LineView line : view.on(lot)) {
             if (line.isWanted() && !taken.containsKey(line.id().line())) {
@@ -152,8 +162,8 @@ final class Booking {
         }
         if (!free.isEmpty()) {
             rows.removeIf(row -> {
-                Optional<Line> line = Optional.ofNullable(free.get(ofRow.apply(wishes.get(row))))
-                        .map(Deque::poll);
+                Optional<Line> line =
+                        Optional.ofNullable(free.get(ofRow.apply(row))).map(Deque::poll);
                 line.ifPresent(it -> taken.put(it, row));
                 return line.isPresent();
             });
@@ -166,7 +176,7 @@ final class Booking {
             Optional<Ask> ask = Optional.of(wish.ask());
             Optional<Word> same = line.firm().filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit));
             // An unchanged row is sealed too, to override an earlier change that no read shows yet.
-            stage(line, ask, deposit, planner.mark(wish.lot(), wish.reference()), wish.reference());
+            stage(line, ask, deposit, marks[row], wish.reference());
             Action action =
                     same.isPresent() ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
             List<Slip> slips = same.isPresent() ? List.of() : planner.slips(wish, deposit);

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +60,7 @@ final class Command {
     Plan plan(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, true);
         OwnAuction auction = read.auction();
-        Planner.Planned planned =
-                auction.trader.stores.look(() -> Planner.plan(auction.setting(read.soFar(), given), request, consent));
+        Planner.Planned planned = auction.trader.stores.look(() -> plan(auction, request, read.soFar()));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt(), planned.exposure());
     }
@@ -114,7 +113,7 @@ final class Command {
 
     private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, reading, Planner::finishing));
+            var _ = deliver(store(auction, reading, () -> Planner.finishing(auction.setting(reading, given))));
         }
     }
 
@@ -135,6 +134,10 @@ final class Command {
     private Read read(OwnAuction addressed, Request request, boolean preview) {
         OwnAuction auction = route(addressed, request);
         requireOpen(auction, request);
+        if (request instanceof Request.Place(List<Wish> wishes)
+                && auction.trader.stores.look(() -> wishes.stream().anyMatch(auction.store::mayHaveLeftOut))) {
+            var _ = auction.recall();
+        }
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         boolean hasBeenRead = auction.canPlan()
                 && auction.look(view -> view.present().lastRead().isPresent());
@@ -164,26 +167,35 @@ final class Command {
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        return store(auction, reading, setting -> Planner.plan(setting, request, consent));
+        return store(auction, reading, () -> plan(auction, request, reading));
+    }
+
+    /** A name that finds no bid may be that of an earlier book's. */
+    private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading) {
+        Planner.Planned planned = Planner.plan(auction.setting(reading, given), request, consent);
+        boolean missed = isChange(request)
+                && (!planned.isClean()
+                        || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
+        return missed && auction.recall() ? plan(auction, request, reading) : planned;
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(OwnAuction auction, Survey.Reading reading, Function<Setting, Planner.Planned> planner) {
+    private Stored store(OwnAuction auction, Survey.Reading reading, Supplier<Planner.Planned> planner) {
         auction.sender.collect();
         return auction.store.write(() -> {
-            Setting setting = auction.setting(reading, given);
-            Planner.Planned planned = planner.apply(setting);
+            Planner.Planned planned = planner.get();
+            Terms terms = auction.store.words().terms().orElseThrow();
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
             Sealing sealing = auction.trader.sealing(auction.id);
             if (planned.together() && !drafts.isEmpty()) {
-                Sealing.Book book = sealing.sealBook(drafts, auction.key(), setting.terms(), setting.writeOnly());
+                Sealing.Book book = sealing.sealBook(drafts, auction.key(), terms, auction.trader.writeOnly);
                 return new Stored(
                         auction,
                         planned,
                         book.members().stream().map(auction.store::add).toList(),
                         Optional.of(book.commit()));
             }
-            List<Fact.Sealed> sealed = sealing.seal(drafts, auction.key(), setting.terms(), setting.writeOnly());
+            List<Fact.Sealed> sealed = sealing.seal(drafts, auction.key(), terms, auction.trader.writeOnly);
             return new Stored(
                     auction, planned, sealed.stream().map(auction.store::add).toList(), Optional.empty());
         });

@@ -9,6 +9,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Rank;
 import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.RevealedRow;
 import gavel.wire.Digest;
@@ -86,4 +87,20 @@ public sealed interface Fact {
                     .findFirst();
         }
     }
+
+    /**
+     * What a {@link Shortcut} keeps of the members that it leaves out.
+     *
+     * @param revision of the book that swept them
+     * @param slots the prefixes of all that were known
+     */
+    @Tag(12)
+    record Past(Position outbox, Position cache, long revision, byte[] slots, byte[] said, List<Tie> ties)
+            implements Fact {}
+
+    /** The end of a journal's frame. Its checksum shows if another file has taken that one's place. */
+    record Position(long end, byte[] checksum) {}
+
+    /** The rank that a member has in a tie, where that is an earlier entry's. */
+    record Tie(Digest slot, Rank rank) {}
 }

@@ -62,6 +62,28 @@ final class Journal {
         return damaged;
     }
 
+    synchronized Fact.Position position() {
+        return new Fact.Position(end, checksum);
+    }
+
+    boolean has(Fact.Position at) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            return has(file, at);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    synchronized void skipTo(Fact.Position at) {
+        end = at.end();
+        checksum = at.checksum();
+    }
+
+    /** Puts a file with just these facts in its place. */
+    static void replace(Path path, List<Fact> facts) {
+        DurableFiles.writeSecret(path, frame(facts));
+    }
+
     /** What others have written since the last call. Of a file that has been replaced it gives everything. */
     synchronized List<Fact> unread() {
         File attributes = path.toFile();
@@ -72,7 +94,7 @@ final class Journal {
         lastRead = now;
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long length = file.length();
-            if (length < end || !Arrays.equals(checksum, read(file, end - checksum.length, end))) {
+            if (!has(file, position())) {
                 end = 0;
                 checksum = new byte[0];
             }
@@ -81,6 +103,16 @@ final class Journal {
             damaged = true;
             return List.of();
         }
+    }
+
+    /** All of the file, read or not. */
+    List<Fact> reread() {
+        Journal whole = new Journal(path);
+        List<Fact> facts = whole.unread();
+        if (whole.damaged) {
+            damaged = true;
+        }
+        return facts;
     }
 
     /** Returns once they are on disk. If it throws, no later reader finds them. The caller must keep other writers out. */
@@ -212,6 +244,11 @@ final class Journal {
 
     private static long claimedEnd(ByteBuffer in, int at) {
         return Integer.toUnsignedLong(in.getInt(at + LENGTH_AT)) + at + HEAD + Digest.SIZE;
+    }
+
+    private static boolean has(RandomAccessFile file, Fact.Position at) throws IOException {
+        return at.end() <= file.length()
+                && Arrays.equals(at.checksum(), read(file, at.end() - at.checksum().length, at.end()));
     }
 
     private static byte[] read(RandomAccessFile file, long from, long to) throws IOException {

@@ -1,7 +1,6 @@
 package gavel.client.trader;
 
 import gavel.client.trader.OwnBid.State;
-import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
@@ -10,6 +9,7 @@ import gavel.protocol.tally.Status;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One line in a {@link View}: what has been said on it, and what of that stands. */
@@ -31,9 +31,7 @@ final class LineView {
         this.view = view;
         this.id = id;
         this.words = withoutIdleSweeps(highestFirst);
-        this.firm = words.stream()
-                .filter(word -> view.counts(word) && word.isProven())
-                .findFirst();
+        this.firm = first(word -> view.counts(word) && word.isProven());
     }
 
     LineId id() {
@@ -52,12 +50,14 @@ final class LineView {
 
     /** The last word, whether or not it counts. */
     Optional<Word> top() {
-        return words.stream().findFirst();
+        return first(_ -> true);
     }
 
     /** What a new word must be above. */
     Optional<Word> highest() {
-        return Stream.concat(top().stream(), view.floor(id.lot()).stream()).max(view.order());
+        return view.floor(id.lot())
+                .filter(floor -> words.isEmpty() || view.order().compare(floor, words.getFirst()) > 0)
+                .or(this::top);
     }
 
     /** The highest word that is known to count. */
@@ -143,15 +143,14 @@ final class LineView {
     /** The entry that shows the line in a list. It is empty if the line has had only withdrawals. */
     Optional<Word> shown() {
         // Before 4.0.0 a change without funds left the bid below it standing, so the result is asked first.
-        return words.stream()
-                .takeWhile(_ -> view.present().hasRows())
-                .filter(word -> word.status()
+        Optional<Word> valid = view.present().hasRows()
+                ? first(word -> word.status()
                         .filter(status -> status == Status.WON || status == Status.LOST)
                         .isPresent())
-                .findFirst()
-                .or(() -> firm.filter(word -> !word.isWithdrawal()))
+                : Optional.empty();
+        return valid.or(() -> firm.filter(word -> !word.isWithdrawal()))
                 .or(this::possibleBid)
-                .or(() -> words.stream().filter(word -> !word.isWithdrawal()).findFirst());
+                .or(() -> first(word -> !word.isWithdrawal()));
     }
 
     Optional<OwnBid> bid() {
@@ -206,6 +205,16 @@ final class LineView {
                                 !isPending(top),
                                 top.against)),
                 remark(word, state));
+    }
+
+    /** A book looks at every line several times, and a stream would cost more than all the rest. */
+    private Optional<Word> first(Predicate<Word> such) {
+        for (Word word : words) {
+            if (such.test(word)) {
+                return Optional.of(word);
+            }
+        }
+        return Optional.empty();
     }
 
     /** A sweep is no news on a line that was firmly withdrawn before it. */
@@ -296,37 +305,22 @@ final class LineView {
         return later.isWithdrawal() ? sameReference : sameReference && !earlier.isWithdrawal();
     }
 
-    private Optional<Rank> tieRank(Word standing) {
-        List<Word> proven = words.stream()
-                .filter(word -> view.counts(word) && word.isProven())
-                .takeWhile(standing::saysTheSame)
-                .toList();
-        int earliest = LineRules.tieEntry(
-                new Downwards(proven),
-                proven.indexOf(standing),
-                entry ->
-                        proven.get(entry).amount.map(ask -> ask.price().cents()).orElse(Amounts.UNOPENABLE));
-        return proven.get(earliest).rank();
-    }
-
-    private record Downwards(List<Word> proven) implements LineRules.Table {
-        @Override
-        public int below(int entry) {
-            return entry + 1 < proven.size() ? entry + 1 : LineRules.NONE;
+    /** By the tally's rule for {@link LineRules#tieEntry ties}, of a word that has its receipt. */
+    Optional<Rank> tieRank(Word standing) {
+        Rank earliest = standing.rank().orElseThrow();
+        for (Word word : words.subList(words.indexOf(standing), words.size())) {
+            if (view.counts(word) && word.isProven()) {
+                if (!standing.saysTheSame(word)) {
+                    break;
+                }
+                Optional<Rank> ofTheRest = word.listing.tieRank(word);
+                earliest = Collections.min(
+                        List.of(earliest, ofTheRest.or(word::rank).orElseThrow()));
+                if (ofTheRest.isPresent()) {
+                    break;
+                }
+            }
         }
-
-        @Override
-        public long depositCents(int entry) {
-            return proven.get(entry).deposit.cents();
-        }
-
-        @Override
-        public boolean ranksBefore(int entry, int other) {
-            return proven.get(entry)
-                            .rank()
-                            .orElseThrow()
-                            .compareTo(proven.get(other).rank().orElseThrow())
-                    < 0;
-        }
+        return Optional.of(earliest);
     }
 }

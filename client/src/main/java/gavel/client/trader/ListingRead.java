@@ -22,6 +22,9 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Progress progress) {
+        if (auction.hasEnded()) {
+            var _ = trader.auction(auction.id()).recall();
+        }
         readBackWithNewKeys();
         boolean complete = trader.stores.look(this::lacksNothing);
         // Early releases did not refill a cancelled listing, so a quorum can gain its entries later.

@@ -65,7 +65,22 @@ final class OwnAuction {
                 .map(listing -> trader.stores.of(listing.id()).words().after(listing))
                 .filter(words -> words.auction().equals(id) || !words.isOld())
                 .toList();
-        return new View(info(), listings, admission().map(AccountInfo.Admission::key), trader.keys.all());
+        AuctionInfo info = info();
+        Optional<VerifyingKey> key = admission().map(AccountInfo.Admission::key);
+        Words present = listings.getLast();
+        if (listings.size() > 1 || info.stage() != Stage.OPEN || !present.isAllUnder(key) || present.needsPast()) {
+            listings.forEach(words -> trader.stores.of(words.auction()).recall());
+        }
+        return new View(info, listings, key, trader.keys.all());
+    }
+
+    /** From now on a view has the earlier books too. Returns whether it lacked them. */
+    boolean recall() {
+        return trader.stores.look(() -> {
+            boolean lacked = store.words().lacksPast();
+            store.recall();
+            return lacked;
+        });
     }
 
     /** Whether the folder knows enough to plan without a read. */

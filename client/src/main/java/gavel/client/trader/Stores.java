@@ -50,6 +50,7 @@ final class Stores {
         private final Digest auction;
         private final Journal outbox;
         private final Journal cache;
+        private final Shortcut shortcut;
         private final Words words;
         private final Turns turns = new Turns(this::transact);
         private final List<Word> unwritten = new ArrayList<>();
@@ -61,6 +62,7 @@ final class Stores {
             Path path = folder.auctions().resolve(auction.toString());
             this.outbox = new Journal(path.resolve("outbox"));
             this.cache = new Journal(path.resolve("cache"));
+            this.shortcut = new Shortcut(path.resolve("shortcut"), outbox, cache);
             this.words = new Words(auction, shard);
         }
 
@@ -68,10 +70,11 @@ final class Stores {
         Words words() {
             if (caughtUp < 0) {
                 readOldBids();
+                shortcut.take().forEach(this::apply);
             }
             if (caughtUp != looks) {
-                outbox.unread().forEach(words::apply);
-                cache.unread().forEach(words::apply);
+                outbox.unread().forEach(this::apply);
+                cache.unread().forEach(this::apply);
                 caughtUp = looks;
             }
             return words;
@@ -88,7 +91,28 @@ final class Stores {
         /** Only inside a look. The next {@link #flush} puts it in the cache. */
         void learn(Fact fact) {
             words().apply(fact);
+            shortcut.note(fact);
             cache.keep(fact);
+        }
+
+        /** Reads what the {@link Shortcut} left out, if it left out anything. Only inside a look. */
+        void recall() {
+            if (words().lacksPast()) {
+                outbox.reread().forEach(words::apply);
+                cache.reread().forEach(words::apply);
+                words.recalled();
+            }
+        }
+
+        /** Whether only a {@link #recall} can tell that the bid is no repeat. Only inside a look. */
+        boolean mayHaveLeftOut(Wish wish) {
+            return words().lacksPast() && shortcut.mayHaveLeftOut(wish);
+        }
+
+        /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. */
+        void cutShortAt(long revision, List<Fact.Tie> ties) {
+            words().keepTies(revision, ties);
+            shortcut.write(revision, words.slots(), ties);
         }
 
         /**
@@ -109,15 +133,22 @@ final class Stores {
             return unwritten.getLast();
         }
 
+        private void apply(Fact fact) {
+            words.apply(fact);
+            shortcut.note(fact);
+        }
+
         private void transact(Runnable work) {
             FolderLock.of(folder.auctions()).hold(() -> {
                 var _ = look(() -> {
                     try {
                         work.run();
                         if (!unwritten.isEmpty()) {
-                            outbox.store(unwritten.stream()
+                            List<Fact.Sealed> facts = unwritten.stream()
                                     .map(word -> word.sealed.orElseThrow())
-                                    .toList());
+                                    .toList();
+                            outbox.store(facts);
+                            facts.forEach(shortcut::note);
                             unwritten.clear();
                         }
                         return words;

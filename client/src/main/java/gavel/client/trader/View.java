@@ -48,6 +48,7 @@ final class View {
     private final AuctionInfo auction;
     private final List<Words> listings;
     private final boolean admitted;
+    private final Comparator<Word> order;
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new HashMap<>();
@@ -67,6 +68,11 @@ final class View {
         this.auction = auction;
         this.listings = listings;
         this.admitted = key.isPresent();
+        this.order = Comparator.<Word, Precedence>comparing(word -> word.precedence.date())
+                .thenComparing(word -> word.precedence.withdrawal())
+                .thenComparingInt(word -> listings.indexOf(word.listing))
+                .thenComparing(this::counts)
+                .thenComparing(word -> word.precedence);
         this.lastVoiding = (int) listings.reversed().stream()
                 .takeWhile(listing -> listing.voided().isEmpty())
                 .count();
@@ -159,11 +165,7 @@ final class View {
 
     /** Lowest first. Words that count are in the tally's order, and a copy is above the word that it carries over. */
     Comparator<Word> order() {
-        return Comparator.<Word, Precedence>comparing(word -> new Precedence(
-                        word.precedence.revision(), word.precedence.tag(), word.precedence.withdrawal(), Digest.ZERO))
-                .thenComparingInt(word -> listings.indexOf(word.listing))
-                .thenComparing(this::counts)
-                .thenComparing(word -> word.precedence);
+        return order;
     }
 
     Stream<String> lots() {
@@ -213,7 +215,8 @@ final class View {
                 lot,
                 _ -> listings.stream()
                         .flatMap(listing -> listing.lines().sweeps(lot))
-                        .sorted(order().reversed())
+                        .sorted(Comparator.comparing((Word sweep) -> sweep.precedence)
+                                .reversed())
                         .filter(sweep -> !isVoid(sweep))
                         .findFirst());
     }

@@ -11,6 +11,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
@@ -58,6 +59,13 @@ final class Words {
     private final List<Digest> newSlots = new ArrayList<>();
     private final Set<VerifyingKey> keys = new HashSet<>();
     private int unshown;
+
+    /** The revision of the book that the last {@link Shortcut} began at, unless something has since turned up that reaches below it. */
+    private long horizon;
+
+    private final Map<Digest, Rank> ties = new HashMap<>();
+    private boolean lacksPast;
+    private long leastSeen = Long.MAX_VALUE;
 
     // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
     private final Map<LineId, Long> heldCents = new HashMap<>();
@@ -135,6 +143,39 @@ final class Words {
             newSlots.clear();
         }
         return slots;
+    }
+
+    /** Whether a {@link Shortcut} has left out earlier books. */
+    boolean lacksPast() {
+        return lacksPast;
+    }
+
+    /** Whether those may bear on what stands, or on its rank. */
+    boolean needsPast() {
+        return horizon == 0;
+    }
+
+    void recalled() {
+        lacksPast = false;
+        // A damaged journal may have lost some, and the next read must then find them.
+        slots = SlotPrefixes.NONE;
+        Stream.of(all(), sets.staged(), sets.commits())
+                .flatMap(Collection::stream)
+                .forEach(word -> newSlots.add(word.slot));
+    }
+
+    void keepTies(long revision, List<Fact.Tie> ofMembers) {
+        horizon = revision;
+        ties.clear();
+        ofMembers.forEach(tie -> ties.put(tie.slot(), tie.rank()));
+        reachDownTo(leastSeen);
+    }
+
+    /** Present if the word is a member of the book at the horizon, and so stands for all below it. */
+    Optional<Rank> tieRank(Word word) {
+        return word.isInSet() && word.precedence.revision() == horizon
+                ? Optional.ofNullable(ties.get(word.slot)).or(word::rank)
+                : Optional.empty();
     }
 
     /** Whether every word has this key, and none has been put out. */
@@ -280,6 +321,11 @@ final class Words {
                 }
             }
             case Fact.Complete(int entries) -> completeAt = entries;
+            case Fact.Past past -> {
+                lacksPast = true;
+                slots = SlotPrefixes.decode(past.slots());
+                keepTies(past.revision(), past.ties());
+            }
             case Fact.Heard _, Fact.Admitted _ -> {}
         }
     }
@@ -361,7 +407,17 @@ final class Words {
         }
     }
 
+    private void reachDownTo(long revision) {
+        if (revision < horizon) {
+            horizon = 0;
+        }
+    }
+
     private void index(Word word) {
+        if (word.scope() instanceof Scope.Conditional(long seen)) {
+            leastSeen = Math.min(leastSeen, seen);
+        }
+        reachDownTo(Math.min(leastSeen, word.precedence.revision() - 1));
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
         lines.add(word);

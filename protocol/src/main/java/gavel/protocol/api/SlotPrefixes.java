@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -20,11 +19,7 @@ public final class SlotPrefixes {
     private final long[] prefixes;
 
     public SlotPrefixes(LongStream prefixes) {
-        long[] sorted = prefixes.sorted().toArray();
-        this.prefixes = IntStream.range(0, sorted.length)
-                .filter(i -> i == 0 || sorted[i] != sorted[i - 1])
-                .mapToLong(i -> sorted[i])
-                .toArray();
+        this(distinct(prefixes.toArray()));
     }
 
     private SlotPrefixes(long[] sorted) {
@@ -44,9 +39,9 @@ public final class SlotPrefixes {
     }
 
     public static SlotPrefixes decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new SlotPrefixes(
-                IntStream.range(0, bytes.length / Long.BYTES).mapToLong(i -> in.getLong(i * Long.BYTES)));
+        long[] prefixes = new long[bytes.length / Long.BYTES];
+        ByteBuffer.wrap(bytes).asLongBuffer().get(prefixes);
+        return new SlotPrefixes(distinct(prefixes));
     }
 
     public byte[] encode() {
@@ -123,5 +118,16 @@ public final class SlotPrefixes {
         ByteBuffer out = ByteBuffer.allocate(words.length * Long.BYTES);
         out.asLongBuffer().put(words);
         return out.array();
+    }
+
+    private static long[] distinct(long[] any) {
+        Arrays.sort(any);
+        int count = 0;
+        for (long prefix : any) {
+            if (count == 0 || any[count - 1] != prefix) {
+                any[count++] = prefix;
+            }
+        }
+        return Arrays.copyOf(any, count);
     }
 }

@@ -1,0 +1,94 @@
+package gavel.client.trader;
+
+import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.bid.Entries;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Spares a new process the account's earlier books. Its file has the facts of the outbox and the cache up to some point, but for
+ * the members of books that a later one has swept. Those cannot change what stands, and {@link Stores.Store#recall} reads them
+ * for whatever else needs them. It is guarded as words are.
+ */
+final class Shortcut {
+    /** Fewer members are read in no time. */
+    static final int WORTH_IT = 1_000;
+
+    private final Path path;
+    private final Journal outbox;
+    private final Journal cache;
+    private List<Fact> recent = new ArrayList<>();
+
+    /** A hash of the lot and amount of each bid that has been left out. */
+    private SlotPrefixes said = SlotPrefixes.NONE;
+
+    Shortcut(Path path, Journal outbox, Journal cache) {
+        this.path = path;
+        this.outbox = outbox;
+        this.cache = cache;
+    }
+
+    /** Gives the file's facts and moves both journals past them, unless one of the three has been lost or replaced. */
+    List<Fact> take() {
+        List<Fact> facts = new Journal(path).unread();
+        if (facts.isEmpty()
+                || !(facts.getLast() instanceof Fact.Past past)
+                || !outbox.has(past.outbox())
+                || !cache.has(past.cache())) {
+            return List.of();
+        }
+        outbox.skipTo(past.outbox());
+        cache.skipTo(past.cache());
+        said = SlotPrefixes.decode(past.said());
+        return facts;
+    }
+
+    /** Takes every fact that is read from the journals, or given to them. */
+    void note(Fact fact) {
+        if (!(fact instanceof Fact.Past)) {
+            recent.add(fact);
+        }
+    }
+
+    boolean mayHaveLeftOut(Wish wish) {
+        return said.has(hash(wish.lot(), wish.ask()));
+    }
+
+    /** Call it once the book with this revision has its receipt, and the cache has been flushed. */
+    void write(long revision, SlotPrefixes slots, List<Fact.Tie> ties) {
+        LongStream.Builder hashes = LongStream.builder();
+        List<Fact> kept = new ArrayList<>();
+        for (Fact fact : recent) {
+            switch (fact) {
+                case Fact.Sealed it
+                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes.add(hash(it.lot(), ask)));
+                case Fact.Found it
+                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes.add(hash(it.lot(), ask)));
+                default -> kept.add(fact);
+            }
+        }
+        if (recent.size() - kept.size() < WORTH_IT) {
+            return;
+        }
+        recent = kept;
+        said = said.plus(hashes.build());
+        Fact past = new Fact.Past(outbox.position(), cache.position(), revision, slots.encode(), said.encode(), ties);
+        try {
+            Journal.replace(path, Stream.concat(kept.stream(), Stream.of(past)).toList());
+        } catch (UncheckedIOException _) {
+            // The next process only takes longer.
+        }
+    }
+
+    private static boolean isSwept(Entries entry, long revision) {
+        return entry.isMember(0) && entry.revision(0) < revision;
+    }
+
+    private static long hash(String lot, Ask ask) {
+        return (lot.hashCode() * 0x9E3779B97F4A7C15L + ask.price().cents()) * 0xBF58476D1CE4E5B9L + ask.mw();
+    }
+}
