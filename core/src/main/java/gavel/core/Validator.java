@@ -149,6 +149,11 @@ public final class Validator {
         return run(auction).orElseThrow().lanes().inheritance().holdsAllVotedFor();
     }
 
+    /** Whether it may still read or write this ended auction for its own sake, so that it must stay in the store. */
+    public boolean mayUse(Digest auction) {
+        return runs.containsKey(auction) || refilling() || cancelled.isGathering(auction);
+    }
+
     /** Whether it has yet to get back the batches of this cancelled auction. */
     public boolean isCopying(Digest auction) {
         return cancelled.isCopying(auction);

@@ -8,8 +8,8 @@ import gavel.core.refill.Refill;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.Archive;
 import gavel.node.store.DataFolder;
-import gavel.node.store.Database;
-import gavel.node.store.DiskStore;
+import gavel.node.store.RunningStore;
+import gavel.node.store.StoreAccess;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Presence;
@@ -25,24 +25,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The store of a process that is stopped, for moving auctions to an archive and back. */
+/** A process's store, for moving auctions to an archive and back. */
 public final class Maintenance implements AutoCloseable {
     private final Cluster cluster;
     private final Peer self;
-    private final Database database;
-    private final DiskStore store;
+    private final Path folder;
+    private final StoreAccess store;
     private final Archive archive;
 
     public Maintenance(NodeConfig config) {
         this.cluster = ClusterFile.read(config.cluster());
         this.self = config.peerIn(cluster, KeyFolder.open(config.keys()));
         DataFolder data = new DataFolder(config.data());
-        if (!Presence.isFolder(data.store(cluster))) {
-            throw new IllegalArgumentException(data.store(cluster) + " does not exist");
+        this.folder = data.store(cluster);
+        if (!Presence.isFolder(folder)) {
+            throw new IllegalArgumentException(folder + " does not exist");
         }
-        this.database = data.openUndamaged(cluster, self);
-        this.store = new DiskStore(database, Runnable::run, _ -> {}, _ -> {});
-        this.archive = new Archive(database, DataFolder.Owner.of(cluster, self));
+        this.store = RunningStore.connect(folder).orElseGet(() -> data.openUndamaged(cluster, self));
+        this.archive = new Archive(store, DataFolder.Owner.of(cluster, self));
     }
 
     /** The auctions that have ended and are not archived, oldest first. It leaves out those that traders still need. */
@@ -56,12 +56,13 @@ public final class Maintenance implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the file that it made in {@code folder}. Part of an auction would replace a file that has all of it. */
-    public Path archive(Ended auction, Path folder) throws IOException {
+    /** Returns the file that it made in {@code shelf}. Part of an auction would replace a file that has all of it. */
+    public Path archive(Ended auction, Path shelf) throws IOException {
+        store.awaitUnused(auction.id());
         if (!isWhole(auction)) {
             throw new IOException(unready("does not hold all of " + auction.name()));
         }
-        Path file = folder.resolve("%s-%s-validator-%d-shard-%d.zip"
+        Path file = shelf.resolve("%s-%s-validator-%d-shard-%d.zip"
                 .formatted(auction.name(), auction.id().toString().substring(0, 12), self.validator(), self.shard()));
         // Stores differ in what they have of a cancelled auction beyond its receipts, so its file only ever grows.
         if (auction.stage() == Stage.CANCELLED && Presence.exists(file)) {
@@ -76,7 +77,7 @@ public final class Maintenance implements AutoCloseable {
         Optional<Ended> ended = ledger().ended(manifest.auction());
         if (archive.holds(manifest.auction())) {
             archive.moveIn(file, manifest.auction());
-            if (ended.filter(it -> it.stage() == Stage.SETTLED && !hasNoHole(it))
+            if (ended.filter(it -> it.stage() == Stage.SETTLED && !(Refill.isWhole(store, it.id()) && hasNoHole(it)))
                     .isPresent()) {
                 HoleSearch.repeat(store);
             }
@@ -90,7 +91,7 @@ public final class Maintenance implements AutoCloseable {
 
     /** Gives the room of everything deleted back to the disk. */
     public void compact() {
-        database.compact();
+        store.compact();
     }
 
     @Override
@@ -122,6 +123,6 @@ public final class Maintenance implements AutoCloseable {
 
     private String unready(String what) {
         return "the store in %s %s yet. Run the process until it is ready, and give the command again"
-                .formatted(database.folder(), what);
+                .formatted(folder, what);
     }
 }

@@ -23,6 +23,7 @@ import gavel.node.store.DataFolder;
 import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.node.store.StoreException;
+import gavel.node.store.StoreSocket;
 import gavel.node.warm.WarmUp;
 import gavel.node.watch.Health;
 import gavel.node.watch.Metrics;
@@ -58,6 +59,7 @@ public final class Node implements AutoCloseable {
     private final Validator validator;
     private final HttpsServer server;
     private final Api api;
+    private final Database database;
     private final DiskStore store;
     private final Monitor monitor;
     private final Metrics metrics = new Metrics();
@@ -76,6 +78,7 @@ public final class Node implements AutoCloseable {
         Peer self = site.self();
         this.log = site.log(Node.class);
         this.inbound = inbound;
+        this.database = database;
         this.apiPort = site.endpoint(self).apiPort();
         try {
             this.store = new DiskStore(database, core::executeFirst, this::fail, metrics::synced);
@@ -236,6 +239,22 @@ public final class Node implements AutoCloseable {
             }
             log.warn(e.getMessage());
             return OptionalInt.empty();
+        }
+    }
+
+    /** Lets a {@link Maintenance} in another process use the store. A socket that cannot be made is no reason to stop voting. */
+    public synchronized void lendStore() {
+        try {
+            closers.push(new StoreSocket(
+                    database,
+                    () -> monitor.closesWithin(Monitor.NEAR_A_CLOSE),
+                    auction -> CompletableFuture.supplyAsync(() -> validator.mayUse(auction), core::execute),
+                    this::fail)::close);
+        } catch (IOException e) {
+            log.warn(
+                    "archiving will need this process stopped, since it can make no socket in {}: {}",
+                    database.folder(),
+                    e.getMessage());
         }
     }
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Ended auctions out of a stopped process's store, and back. */
+/** Ended auctions out of a process's store, and back. */
 final class Archives {
     record Moved(String name, Digest auction, Path file) {}
 
@@ -25,7 +25,7 @@ final class Archives {
     @Command(
             name = "archive",
             description = {
-                "Move the bids, shares and revealed rows of ended auctions to one file each. Stop the process first.",
+                "Move the bids, shares and revealed rows of ended auctions to one file each. The process may be running.",
                 "Their listings and results stay, and are still served."
             },
             footer = "  gavel validator archive /etc/gavel/validator-0.json --to /mnt/archive --keep 30")
@@ -73,7 +73,8 @@ final class Archives {
 
     @Command(
             name = "unarchive",
-            description = "Put archived auctions back, so that they can be read and audited. Stop the process first.",
+            description =
+                    "Put archived auctions back, so that they can be read and audited. The process may be running.",
             footer = "  gavel validator unarchive /etc/gavel/validator-0.json /mnt/archive/2027-01-05-*.zip")
     static final class MoveIn extends Action {
         @Mixin

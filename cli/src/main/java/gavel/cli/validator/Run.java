@@ -24,6 +24,7 @@ final class Run extends Action {
         Node node = Node.start(own);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         node.serveMetrics(own);
+        node.lendStore();
         node.warmUp();
         node.awaitStop();
         return Exit.OK;

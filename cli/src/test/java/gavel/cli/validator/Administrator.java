@@ -136,6 +136,7 @@ final class Administrator implements AutoCloseable {
                         clock,
                         (from, message) ->
                                 !unheard.getOrDefault(config, (_, _) -> false).test(from, message)));
+        running.get(config).lendStore();
     }
 
     /** Stops whatever runs, and starts these with clocks that show this time. The commands keep the real one. */

@@ -244,8 +244,7 @@ class AdministratorTest {
     }
 
     private void archiveAndBringBack(Cluster cluster, Digest auction) throws Exception {
-        admin.refused(
-                "validator archive @1/a/validator-0.json --to @archive --keep 0", 1, "another process has it open");
+
         Map<String, Path> files = new HashMap<>();
         admin.stop("1/a/validator-0.json", "1/b/validator-0.json", "1/c/validator-0.json");
         for (String name : FOUNDERS) {

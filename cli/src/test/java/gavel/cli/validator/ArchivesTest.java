@@ -103,6 +103,33 @@ class ArchivesTest {
     }
 
     @Test
+    void runningProcessesArchiveAnAuctionAndTakeItBack() throws Exception {
+        admin.start(CONFIGS);
+        String rows = "auction rows north --auction tuesday" + CLUSTER;
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        Path file = Folders.walk(folder.resolve("shelf")).getLast();
+        admin.ok(ARCHIVE + CONFIGS[1]);
+        admin.ok(ARCHIVE + CONFIGS[2]);
+        admin.refused(rows, 1, "archived");
+
+        admin.ok(UNARCHIVE + file);
+        assertThat(admin.ok(rows)).contains("150.25");
+        List<String> keys = keysIn(file);
+        admin.stop(CONFIGS);
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        assertThat(keysIn(file)).isEqualTo(keys);
+    }
+
+    @Test
+    void aRunningProcessArchivesNothingNearAClose() throws Exception {
+        admin.start(CONFIGS);
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,1\n");
+        admin.ok("exchange list @lots.csv --name soon --close +4m" + ReleasesTest.EXCHANGE);
+        admin.restartAt(Instant.now(), CONFIGS);
+        admin.refused(ARCHIVE + CONFIGS[0], 1, "an auction is near its close");
+    }
+
+    @Test
     void aDamagedStoreIsRefusedAndNotTakenForAnEmptyOne() throws IOException {
         Files.delete(store.resolve("CURRENT"));
         admin.refused(ARCHIVE + CONFIGS[0], 1, "CURRENT file is gone");

@@ -1,5 +1,6 @@
 package gavel.core.refill;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
@@ -116,6 +117,11 @@ public final class CancelledAuctions {
         return works.values().stream().anyMatch(work -> work.owed || work.hasNewcomer());
     }
 
+    /** Whether it may yet copy more of it. */
+    public boolean isGathering(Digest auction) {
+        return work(auction).isPresent();
+    }
+
     public boolean isCopying(Digest auction) {
         return work(auction).filter(work -> work.owed || work.copy.isFetching()).isPresent();
     }
@@ -164,9 +170,8 @@ public final class CancelledAuctions {
                 .afterSync(() -> self.host()
                         .work(
                                 Host.Priority.BACKGROUND,
-                                () -> isArchived(auction)
-                                        ? new LastTips(auction, Optional.empty(), List.of())
-                                        : CancelledLanes.tips(cluster, disk),
+                                () -> Archived.unless(self.store(), auction, () -> CancelledLanes.tips(cluster, disk))
+                                        .orElseGet(() -> new LastTips(auction, Optional.empty(), List.of())),
                                 tips -> {
                                     serving.clear(sender);
                                     self.send(sender, tips);
@@ -187,7 +192,7 @@ public final class CancelledAuctions {
     }
 
     private void examine(Digest auction, int place) {
-        Optional<Boolean> archivedForGood = Refill.ARCHIVED.get(self.store(), auction);
+        Optional<Boolean> archivedForGood = Archived.TABLE.get(self.store(), auction);
         boolean owed = archivedForGood.isEmpty() && place >= checked && !refilled.getAsBoolean();
         boolean unfinished = archivedForGood
                 .map(forGood -> !forGood)
@@ -281,7 +286,7 @@ public final class CancelledAuctions {
     private void onCopied(Work work) {
         work.owed = false;
         if (!work.isEarlier()) {
-            Refill.ARCHIVED.delete(self.store(), work.auction);
+            Archived.TABLE.delete(self.store(), work.auction);
             works.remove(work.auction);
         } else if (work.copy.copiedFrom() == self.cluster().size() - 1) {
             GATHERED.put(self.store(), true, work.auction);
@@ -292,7 +297,7 @@ public final class CancelledAuctions {
     /** A store of an earlier release goes on serving what it has, or one upgrade could hide an auction everywhere. */
     private void goOnWithout(Work work) {
         if (!work.isEarlier()) {
-            Refill.ARCHIVED.put(self.store(), false, work.auction);
+            Archived.TABLE.put(self.store(), false, work.auction);
         }
         self.store().afterSync(() -> {
             work.owed = false;
@@ -317,6 +322,6 @@ public final class CancelledAuctions {
     }
 
     private boolean isArchived(Digest auction) {
-        return Refill.ARCHIVED.get(self.store(), auction).isPresent();
+        return Archived.has(self.store(), auction);
     }
 }

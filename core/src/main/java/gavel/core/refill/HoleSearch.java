@@ -1,5 +1,6 @@
 package gavel.core.refill;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
@@ -66,18 +67,18 @@ public final class HoleSearch {
         }
     }
 
-    /** For a stopped process: whether its search has ended. */
+    /** Whether the process's search has ended. */
     public static boolean hasEnded(Store store) {
         return LEFT.get(store).equals(Optional.of(0));
     }
 
-    /** For a stopped process: searches one settled auction now. Without the log's history it cannot tell. */
+    /** Searches one settled auction now. Without the log's history it cannot tell. */
     public static boolean findsWhole(Store store, Cluster cluster, int shard, Ended ended) {
         return new LogArchive(store).history(ended).isPresent()
                 && search(store, cluster, shard, ended).isWhole();
     }
 
-    /** For a stopped process: has its next start search again. */
+    /** Has the process's next start search again. */
     public static void repeat(Store store) {
         LEFT.put(store, ALL);
     }
@@ -94,8 +95,7 @@ public final class HoleSearch {
         }
         while (!busy && left > 0) {
             Ended ended = log.ledger().ended(left - 1);
-            if (ended.stage() != Stage.SETTLED
-                    || Refill.ARCHIVED.get(self.store(), ended.id()).isPresent()) {
+            if (ended.stage() != Stage.SETTLED || Archived.has(self.store(), ended.id())) {
                 next();
             } else if (log.holdsHistory(ended)) {
                 busy = true;

@@ -1,5 +1,6 @@
 package gavel.core.refill;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -35,11 +36,6 @@ import org.jspecify.annotations.Nullable;
  * auction is reopened at a time, in the memory that the unsettled ones leave.
  */
 public final class Refill {
-    /**
-     * The ended auctions that have left the store for an archive, and that must not be copied back. The value is false for
-     * a cancelled one that only counts as archived until {@link CancelledAuctions} can copy it.
-     */
-    public static final Table<Boolean> ARCHIVED = new Table<>("archived", Boolean.class);
 
     /** How many of the ended auctions, from the first on, need no look at a start. */
     public static final Table<Integer> CHECKED = new Table<>("refill-checked", Integer.class);
@@ -304,7 +300,7 @@ public final class Refill {
     }
 
     private void leaveToArchives(Turn current) {
-        ARCHIVED.put(self.store(), true, current.ended.id());
+        Archived.TABLE.put(self.store(), true, current.ended.id());
         copier.forgoRows(current.ended.id());
         end(current);
     }
@@ -318,7 +314,7 @@ public final class Refill {
     }
 
     private boolean isArchived(Digest auction) {
-        return ARCHIVED.get(self.store(), auction).isPresent();
+        return Archived.has(self.store(), auction);
     }
 
     private Optional<Turn> turn(Digest auction) {

@@ -1,5 +1,6 @@
 package gavel.core.tally;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
@@ -83,6 +84,11 @@ public final class Results {
 
     /** What became of a slot whose account lives in this shard. */
     public SlotFate fate(Digest auction, Digest slot) {
+        return Archived.unless(self.store(), auction, () -> fateByRows(auction, slot))
+                .orElseGet(SlotFate.Unknown::new);
+    }
+
+    private SlotFate fateByRows(Digest auction, Digest slot) {
         return published(auction)
                 .flatMap(published -> rows(published)
                         .map(rows -> rows.find(slot)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
 import gavel.core.TestCluster;
+import gavel.core.host.Archived;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
 import gavel.core.lane.ShardLimits;
@@ -140,6 +141,6 @@ class RefillTest {
     }
 
     private boolean isLeftToArchives() {
-        return Refill.ARCHIVED.get(host, AUCTION).isPresent();
+        return Archived.TABLE.get(host, AUCTION).isPresent();
     }
 }

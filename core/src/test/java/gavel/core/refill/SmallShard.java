@@ -7,6 +7,7 @@ import gavel.core.NetworkedHost;
 import gavel.core.TestCluster;
 import gavel.core.Validator;
 import gavel.core.VirtualHost;
+import gavel.core.host.Archived;
 import gavel.core.host.Peer;
 import gavel.core.host.Table;
 import gavel.core.lane.LaneStore;
@@ -178,7 +179,7 @@ final class SmallShard {
     }
 
     boolean firstHasLeftItToArchives() {
-        return Refill.ARCHIVED.get(hosts.get(1), auction).isPresent();
+        return Archived.TABLE.get(hosts.get(1), auction).isPresent();
     }
 
     void order(Instruction instruction) {

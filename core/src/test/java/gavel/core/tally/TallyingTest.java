@@ -3,6 +3,7 @@ package gavel.core.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
+import gavel.core.host.Archived;
 import gavel.core.host.Peer;
 import gavel.core.message.ResultMessage;
 import gavel.core.message.SlotsMessage;
@@ -76,6 +77,15 @@ class TallyingTest {
         day.at(2, 1).opened = true;
         day.runMs(500);
         assertThat(day.at(1, 0).results.published(day.auction.id())).isPresent();
+    }
+
+    @Test
+    void rowsThatAreOnTheirWayBackFromAnArchiveExcludeNothing() {
+        Tallies day = new Tallies(1);
+        day.runMs(500);
+        Archived.TABLE.put(day.at(1, 0).self.store(), true, day.auction.id());
+        day.runMs(100);
+        assertThat(day.at(1, 0).results.fate(day.auction.id(), Digest.ZERO)).isEqualTo(new SlotFate.Unknown());
     }
 
     @Test

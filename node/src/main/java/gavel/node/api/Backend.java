@@ -1,7 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.Validator;
-import gavel.core.refill.Refill;
+import gavel.core.host.Archived;
 import gavel.node.host.Niceness;
 import gavel.node.net.FairQueue;
 import gavel.node.net.HttpsServer;
@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The threads behind the routes, each reached through a queue that is fair between connections. Readers get few of their
@@ -153,9 +154,14 @@ final class Backend implements AutoCloseable {
 
     /** Throws if the administrator has moved the auction's bids, shares and rows away. It reads the store. */
     void requireUnarchived(Digest auction) {
-        if (Refill.ARCHIVED.get(validator.self().store(), auction).isPresent()) {
-            throw new Problem(Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back");
-        }
+        var _ = unlessArchived(auction, () -> true);
+    }
+
+    /** The same, also if that happens during {@code read}. */
+    <T> T unlessArchived(Digest auction, Supplier<T> read) {
+        return Archived.unless(validator.self().store(), auction, read)
+                .orElseThrow(() -> new Problem(
+                        Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back"));
     }
 
     /** Waits for the reads under way, since the store may close next. */

@@ -35,12 +35,12 @@ final class EndedIndexes {
             cancelledCopies = copies;
             indexes.clear();
         }
-        backend.requireUnarchived(auction);
+
         // A part would count towards the asker's quorum as the whole, and be kept.
         if (settled && !indexes.containsKey(auction) && !Refill.isWhole(self.store(), auction)) {
             throw OwnEntryRoute.incomplete();
         }
-        EntryIndex index = indexes.computeIfAbsent(auction, this::read);
+        EntryIndex index = indexes.computeIfAbsent(auction, _ -> backend.unlessArchived(auction, () -> read(auction)));
         indexes.putLast(auction, index);
         while (weight() > MOST_ENTRIES) {
             indexes.pollFirstEntry();

@@ -191,7 +191,10 @@ final class OwnEntryRoute {
         endedThread.run(
                 request,
                 granted.asked().bytes(),
-                () -> endedThread.reply(request, granted.account(), () -> answer(granted, index.get())));
+                () -> endedThread.reply(
+                        request,
+                        granted.account(),
+                        () -> backend.unlessArchived(auction.id(), () -> answer(granted, index.get()))));
     }
 
     private Replies.OwnEntries answer(Granted granted, EntryIndex index) {

@@ -1,5 +1,6 @@
 package gavel.node.store;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Table;
 import gavel.core.refill.Refill;
 import gavel.node.store.Database.Change;
@@ -39,12 +40,12 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Moves an ended auction's bids, shares and rows between a store and a zip file, which has one entry for each key and
- * then a manifest. The listing and the result stay, so the process still serves them. The process must be stopped.
+ * then a manifest. The listing and the result stay, so the process still serves them.
  */
 public final class Archive {
     private static final FileFormat<Manifest> MANIFEST = new FileFormat<>("archive", 1, Manifest.class, false);
     private static final String MANIFEST_ENTRY = "manifest.json";
-    private static final Set<String> STAYING = Set.of("log-listing", "result", Refill.ARCHIVED.name());
+    private static final Set<String> STAYING = Set.of("log-listing", "result", Archived.TABLE.name());
     /** Names the auction that is half way back, if any. */
     private static final byte[] RETURNING_KEY = "returning".getBytes(StandardCharsets.US_ASCII);
 
@@ -53,16 +54,16 @@ public final class Archive {
 
     public record Manifest(DataFolder.Owner owner, Digest auction, String name, long entries) {}
 
-    private final Database database;
+    private final StoreAccess database;
     private final DataFolder.Owner owner;
 
-    public Archive(Database database, DataFolder.Owner owner) {
+    public Archive(StoreAccess database, DataFolder.Owner owner) {
         this.database = database;
         this.owner = owner;
     }
 
     public boolean holds(Digest auction) {
-        return database.get(Refill.ARCHIVED.key(auction)).isPresent();
+        return database.get(Archived.TABLE.key(auction)).isPresent();
     }
 
     /** Deletes nothing until the file is durable and has been read back. The store must hold all of the auction. */
@@ -80,7 +81,7 @@ public final class Archive {
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.syncFolder(DurableFiles.parent(file));
             List<Change> changes = deletions(auction);
-            changes.add(new Database.Put(Refill.ARCHIVED.key(auction), Wire.encode(true)));
+            changes.add(new Database.Put(Archived.TABLE.key(auction), Wire.encode(true)));
             database.write(changes, true);
             return manifest;
         } finally {
@@ -100,11 +101,12 @@ public final class Archive {
 
     /** Puts back an archived auction from a file that has passed its {@link #check}. The file stays. */
     public void moveIn(Path file, Digest auction) throws IOException {
+        undoPartialReturn();
         database.write(List.of(new Database.Put(RETURNING_KEY, auction.bytes())), false);
         copyIn(file, _ -> true);
         database.write(
                 List.of(
-                        new Database.Delete(Refill.ARCHIVED.key(auction)),
+                        new Database.Delete(Archived.TABLE.key(auction)),
                         // It may have been archived before it was whole.
                         new Database.Delete(Refill.CHECKED.key()),
                         new Database.Delete(RETURNING_KEY)),

@@ -2,6 +2,7 @@ package gavel.node.store;
 
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.Presence;
+import gavel.wire.Tag;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -16,13 +17,12 @@ import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.Env;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -34,7 +34,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /** One RocksDB database with its write-ahead log. Every method blocks, and suits any thread. */
-public final class Database implements AutoCloseable {
+public final class Database implements StoreAccess {
     /** Left in a folder when a read meets damage, so that the next start sets the folder aside. */
     static final String DAMAGE_MARK = "DAMAGED";
 
@@ -46,21 +46,21 @@ public final class Database implements AutoCloseable {
 
     public sealed interface Change {}
 
+    @Tag(1)
     public record Put(byte[] key, byte[] value) implements Change {}
 
     /** A put whose value may be left in the {@link Segments}, where only {@link #compact} frees its room. */
+    @Tag(2)
     public record Append(byte[] key, byte[] value) implements Change {}
 
+    @Tag(3)
     public record Delete(byte[] prefix) implements Change {}
-
-    /** The keys from {@code from} until before {@code to} point into this segment or into none. */
-    private record Run(int segment, byte[] from, byte[] to) {}
 
     private interface Use<T> {
         T run() throws RocksDBException, IOException;
     }
 
-    private interface Visitor {
+    interface Visitor {
         void accept(byte[] key, byte[] stored) throws IOException;
     }
 
@@ -76,6 +76,7 @@ public final class Database implements AutoCloseable {
     private @Nullable Segments segments;
     private @Nullable LoggedWriter writer;
 
+    private volatile boolean closing;
     private boolean closed;
 
     /** Opens the database in {@code folder}, or makes one. Only one process can have it open. */
@@ -187,7 +188,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Applies all the changes or none. */
+    @Override
     public void write(List<? extends Change> changes, boolean sync) {
         write(changes, sync ? () -> {} : null);
     }
@@ -235,26 +236,43 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    @Override
     public Optional<byte[]> get(byte[] key) {
         return read(() -> {
             byte[] stored = rocks.get(key);
-            return stored == null ? Optional.empty() : Optional.of(valueOf(stored));
+            return stored == null ? Optional.empty() : valueOf(key, stored);
         });
     }
 
+    @Override
     public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
         scan(prefix, end(prefix), visitor);
     }
 
     void scan(byte[] from, byte[] to, BiConsumer<byte[], byte[]> visitor) {
-        scanStored(from, to, (key, stored) -> visitor.accept(key, valueOf(stored)));
+        scanStored(from, to, (key, stored) -> valueOf(key, stored).ifPresent(value -> visitor.accept(key, value)));
     }
 
-    private byte[] valueOf(byte[] stored) throws IOException {
-        return writer == null ? stored : writer.valueOf(stored);
+    private Optional<byte[]> valueOf(byte[] key, byte[] stored) throws IOException {
+        if (writer == null) {
+            return Optional.of(stored);
+        }
+        try {
+            return Optional.of(writer.valueOf(stored));
+        } catch (Segments.DamageException e) {
+            if (isStoredAs(key, stored)) {
+                throw e;
+            }
+            // A compaction has emptied the segment since the pointer was read.
+            return get(key);
+        }
     }
 
-    private void scanStored(byte[] from, byte[] to, Visitor visitor) {
+    private boolean isStoredAs(byte[] key, byte[] stored) {
+        return read(() -> Arrays.equals(rocks.get(key), stored));
+    }
+
+    void scanStored(byte[] from, byte[] to, Visitor visitor) {
         read(() -> {
             try (Slice end = new Slice(to);
                     ReadOptions how = new ReadOptions().setIterateUpperBound(end);
@@ -268,10 +286,16 @@ public final class Database implements AutoCloseable {
         });
     }
 
-    /** The first key that is not before {@code from}. */
-    Optional<byte[]> firstKey(byte[] from) {
+    @Override
+    public Optional<byte[]> firstKey(byte[] from) {
+        return firstKey(from, end(new byte[0]));
+    }
+
+    Optional<byte[]> firstKey(byte[] from, byte[] to) {
         return read(() -> {
-            try (RocksIterator rows = rocks.newIterator()) {
+            try (Slice end = new Slice(to);
+                    ReadOptions how = new ReadOptions().setIterateUpperBound(end);
+                    RocksIterator rows = rocks.newIterator(how)) {
                 rows.seek(from);
                 rows.status();
                 return rows.isValid() ? Optional.of(rows.key()) : Optional.empty();
@@ -279,30 +303,22 @@ public final class Database implements AutoCloseable {
         });
     }
 
-    /** Rewrites every file, blobs and segments included, without what was deleted. It is too slow for a running process. */
+    @Override
     public void compact() {
-        use("compact", () -> {
-            rocks.setOptions(MutableColumnFamilyOptions.builder()
-                    .setEnableBlobGarbageCollection(true)
-                    .setBlobGarbageCollectionAgeCutoff(1)
-                    .build());
-            try (CompactRangeOptions how = new CompactRangeOptions()
-                    .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
-                rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, how);
-            }
-            // The segments go last, and no compaction then rewrites what they held.
-            rocks.setOptions(MutableColumnFamilyOptions.builder()
-                    .setEnableBlobGarbageCollection(false)
-                    .build());
-            if (writer != null && writer.hasSegments()) {
-                emptySegments(writer);
-            }
-            return true;
-        });
+        compactUntil(() -> false);
+    }
+
+    /** Returns false if it had to stop. What it has freed stays free. */
+    boolean compactUntil(BooleanSupplier mustStop) {
+        return use(
+                "compact",
+                () -> writer == null
+                        || new Compaction(this, rocks, writer, () -> closing || mustStop.getAsBoolean()).run());
     }
 
     @Override
     public void close() {
+        closing = true;
         lifetime.writeLock().lock();
         try {
             closed = true;
@@ -322,40 +338,6 @@ public final class Database implements AutoCloseable {
         } finally {
             lifetime.writeLock().unlock();
         }
-    }
-
-    /**
-     * Gives RocksDB the values that are still wanted. Each segment is deleted before the next is copied, or the copies could
-     * fill the disk with files that no start can drop. A crash on the way leaves each value in one place or the other.
-     */
-    private void emptySegments(LoggedWriter from) throws RocksDBException, IOException {
-        List<Run> runs = runsOfPointers(from);
-        while (from.hasSegments()) {
-            for (Run run : runs) {
-                if (run.segment() == from.oldestSegment()) {
-                    scanStored(run.from(), run.to(), (key, stored) -> {
-                        if (from.isPointer(stored)) {
-                            write(List.of(new Put(key, from.valueOf(stored))), false);
-                        }
-                    });
-                }
-            }
-            from.dropOldestSegment();
-        }
-    }
-
-    /** A lane's batches are neighbours, so there are far fewer of these than pointers. */
-    private List<Run> runsOfPointers(LoggedWriter from) {
-        List<Run> runs = new ArrayList<>();
-        scanStored(new byte[0], end(new byte[0]), (key, stored) -> {
-            if (from.isPointer(stored)) {
-                int segment = Segments.segmentOf(stored);
-                boolean goesOn = !runs.isEmpty() && runs.getLast().segment() == segment;
-                byte[] first = goesOn ? runs.removeLast().from() : key;
-                runs.add(new Run(segment, first, Arrays.copyOf(key, key.length + 1)));
-            }
-        });
-        return runs;
     }
 
     /** The number in the name of one of RocksDB's files. They count up across all kinds. */
@@ -400,6 +382,11 @@ public final class Database implements AutoCloseable {
                 ? "another process has it open"
                 : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
         return new StoreException("cannot " + verb + " the store in " + folder + ": " + why, damage, cause);
+    }
+
+    /** The first key after this one. */
+    static byte[] after(byte[] key) {
+        return Arrays.copyOf(key, key.length + 1);
     }
 
     /** The first key after all that start with {@code prefix}. No key starts with the byte 0xff. */

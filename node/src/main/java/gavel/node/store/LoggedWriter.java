@@ -132,16 +132,17 @@ final class LoggedWriter {
         return isPointer(stored) ? segments.resolve(stored) : stored;
     }
 
-    boolean hasSegments() {
-        return !end.isEmpty();
+    /** RocksDB has every pointer to what is before it. */
+    synchronized Segments.End end() {
+        return end;
     }
 
-    int oldestSegment() {
-        return end.first();
-    }
-
-    /** Only once nothing points to it. */
-    synchronized void dropOldestSegment() throws RocksDBException, IOException {
+    /** Only once nothing points to what it had by {@code seen}. It stays if it has more by now. */
+    synchronized void dropOldestSegment(Segments.End seen) throws RocksDBException, IOException {
+        boolean hasGrown = end.last() != seen.last() || end.offset() != seen.offset();
+        if (end.isEmpty() || (end.first() == seen.last() && hasGrown)) {
+            return;
+        }
         Segments.End rest = end.withoutFirst();
         try (WriteBatch batch = new WriteBatch()) {
             batch.put(END_KEY, Wire.encode(rest));

@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    private static final Duration NEAR = Duration.ofMinutes(5);
     /** Long enough for the real auction to settle and be read. */
     private static final Duration PUT_OFF = Duration.ofMinutes(15);
 
@@ -182,7 +181,7 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private void giveWay() {
-        if (monitor.closesWithin(NEAR)) {
+        if (monitor.closesWithin(Monitor.NEAR_A_CLOSE)) {
             throw new CancellationException();
         }
     }

@@ -20,6 +20,9 @@ import org.slf4j.Logger;
 
 /** Looks at the core a few times a second, logs what changes, and serves the health endpoints from the last look. */
 public final class Monitor {
+    /** From so long before a close, chores leave the machine to the auction. */
+    public static final Duration NEAR_A_CLOSE = Duration.ofMinutes(5);
+
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration STUCK = Duration.ofSeconds(10);
     /** A busy network delays heartbeats too, so skew must last this many looks before it is an alarm. */

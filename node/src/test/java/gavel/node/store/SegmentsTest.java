@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -140,6 +141,32 @@ class SegmentsTest {
         assertThat(files(Segments.SUFFIX)).isEmpty();
         try (Database database = open()) {
             assertThat(rows(database)).isEqualTo(IntStream.range(0, 20).boxed().toList());
+        }
+    }
+
+    @Test
+    void aCompactionLosesNothingThatIsReadOrWrittenMeanwhile() {
+        fill(10);
+        AtomicInteger rows = new AtomicInteger(10);
+        try (Database database = open()) {
+            List<byte[]> read = new ArrayList<>();
+            // The scan goes on with pointers into segments that are gone.
+            database.scan(new byte[1], (_, value) -> {
+                if (read.isEmpty()) {
+                    database.compactUntil(() -> {
+                        write(database, rows.getAndIncrement(), true);
+                        return false;
+                    });
+                }
+                read.add(value);
+            });
+            assertThat(segment(1)).doesNotExist();
+            assertThat(IntStream.range(0, 10)).allMatch(row -> Arrays.equals(read.get(row), value(row)));
+            assertThat(database.compactUntil(() -> true)).isFalse();
+        }
+        try (Database database = open()) {
+            assertThat(rows(database))
+                    .isEqualTo(IntStream.range(0, rows.get()).boxed().toList());
         }
     }
 

@@ -12,13 +12,16 @@ import java.util.stream.Stream;
 public final class Folders {
     private Folders() {}
 
-    /** Makes {@code to} a copy of {@code from}. */
+    /** Makes {@code to} a copy of {@code from}, without its sockets. */
     public static void copy(Path from, Path to) throws IOException {
         for (Path old : walk(to).stream().skip(1).toList().reversed()) {
             Files.delete(old);
         }
         Files.createDirectories(to);
-        for (Path path : walk(from).stream().skip(1).toList()) {
+        for (Path path : walk(from).stream()
+                .skip(1)
+                .filter(it -> Files.isDirectory(it) || Files.isRegularFile(it))
+                .toList()) {
             Path copy = Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
             // Keys that were copied to a host must outlast a power cut there.
             if (!Files.isDirectory(copy)) {

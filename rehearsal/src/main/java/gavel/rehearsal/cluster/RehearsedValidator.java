@@ -76,6 +76,7 @@ public final class RehearsedValidator {
                     sockets,
                     new Sitting(() -> handicap.lies())::passes);
             node.serveMetrics(config);
+            node.lendStore();
             node.warmUp(RehearsedValidator::faultless);
             node.awaitStop();
         }
