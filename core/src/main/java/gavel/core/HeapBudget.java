@@ -35,8 +35,9 @@ final class HeapBudget {
         int weight = lotsWeight();
         for (AuctionRun run : runs) {
             weight += IntStream.rangeClosed(1, self.cluster().size())
-                    .map(run.lanes()::taken)
-                    .sum();
+                            .map(run.lanes()::taken)
+                            .sum()
+                    - run.lanes().unfiled();
         }
         long heapBytes = self.host().heapBytes();
         self.heapSpace()

@@ -11,7 +11,6 @@ import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.Bids;
-import gavel.client.trader.BookNotSet;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
@@ -82,8 +81,7 @@ abstract class Sending extends TraderAction {
             throw explained(e);
         } catch (ClusterException e) {
             if (e.isRefusal()
-                    || e instanceof BookNotSet
-                    || !(request instanceof Request.Place || request instanceof Request.Book)
+                    || !(request instanceof Request.Place)
                     || consent().kinds().contains(Slip.Kind.UNREAD)) {
                 throw e;
             }

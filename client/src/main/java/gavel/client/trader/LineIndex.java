@@ -132,8 +132,11 @@ final class LineIndex {
         Stream<Word> sweeps =
                 sweeps(word.id.lot()).filter(sweep -> below.stream().noneMatch(sweep::isInSetOf));
         return Stream.concat(below.stream(), sweeps)
-                .filter(other ->
-                        other.precedence.revision() > seen && other.precedence.revision() < word.precedence.revision())
+                .filter(other -> other.precedence.revision() > seen && highestFirst.compare(word, other) < 0)
+                // A copy for a new listing does not lapse for its original.
+                .filter(other -> other.listing.equals(word.listing)
+                        || !other.scope().equals(word.scope())
+                        || !other.saysTheSame(word))
                 .anyMatch(other -> (other.isWithdrawal() || other.mark != word.mark) && binds.test(word, other));
     }
 }

@@ -12,6 +12,7 @@ import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -131,6 +132,14 @@ public final class Book implements DepositCounter {
                 precedence.withdrawal() && mayShowABid(line) ? Kind.WITHDRAWAL : otherwise,
                 false,
                 Math.max(0, depositCents(entries, index) - heldCents(line)));
+    }
+
+    @Override
+    public void prefetch(CheckedBatch checked, int from, int to) {
+        Entries entries = checked.batch().entries();
+        slots.prefetch(from, to, checked::slot);
+        keys.prefetch(entries, from, to);
+        lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keys.find(entries.key(i)), entries.lot(i)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package gavel.core.admission;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.CheckedBatch;
 import gavel.wire.Digest;
 import java.util.OptionalInt;
 
@@ -12,6 +13,9 @@ import java.util.OptionalInt;
 public interface DepositCounter {
     /** Above any balance, and far enough below overflow that several auctions' sums can be added up. */
     long MAX_HELD_CENTS = 1L << 55;
+
+    /** Says that these entries are about to be counted, which is then quicker. */
+    default void prefetch(CheckedBatch checked, int from, int to) {}
 
     /** Counts an entry that will be in the cut. */
     void count(Digest slot, Entries entries, int index);

@@ -1,9 +1,9 @@
 package gavel.core.admission;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
-import gavel.wire.Digest;
 
 /** Numbers keys as they are first seen, and keeps a few sums for each. A liar can put a new key in every entry, so it has no objects. */
 final class KeyTotals {
@@ -36,12 +36,16 @@ final class KeyTotals {
 
     /** The key's number, which it gets now if it has none. */
     int add(VerifyingKey key) {
-        return table.add(words(key));
+        return table.add(SlotTable.words(key));
     }
 
     /** The key's number, or {@link SlotTable#ABSENT}, whose sums are all 0. */
     int find(VerifyingKey key) {
-        return table.find(words(key));
+        return table.find(SlotTable.words(key));
+    }
+
+    void prefetch(Entries entries, int from, int to) {
+        table.prefetch(from, to, i -> SlotTable.words(entries.key(i)));
     }
 
     long get(int key, Sum sum) {
@@ -51,9 +55,5 @@ final class KeyTotals {
     /** No sum may go below 0. */
     void add(int key, Sum sum, long more) {
         table.set(key, sum.column, table.get(key, sum.column) + (more << sum.shift));
-    }
-
-    private static Digest words(VerifyingKey key) {
-        return new Digest(key.w0(), key.w1(), key.w2(), key.w3());
     }
 }

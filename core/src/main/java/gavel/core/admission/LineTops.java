@@ -6,6 +6,7 @@ import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Numbers the {@link Book}'s lines, and packs what it knows of each into four longs. */
@@ -43,6 +44,10 @@ final class LineTops {
         this.lastOfKey = new PagedRows(1, overflow);
     }
 
+    void prefetch(int from, int to, IntFunction<Digest> lines) {
+        table.prefetch(from, to, lines);
+    }
+
     int key(int line) {
         return (int) table.slot(line).w2();
     }
@@ -57,13 +62,13 @@ final class LineTops {
 
     /** The line's number, or {@link #NONE}. */
     int find(int key, int lot, Line line) {
-        return table.find(new Digest(line.high(), line.low(), key, lot));
+        return table.find(line.of(key, lot));
     }
 
     /** The line's number, which it gets now if it has none. */
     int add(int key, int lot, Line line) {
         int known = size();
-        int number = table.add(new Digest(line.high(), line.low(), key, lot));
+        int number = table.add(line.of(key, lot));
         if (number == known) {
             int bucket = bucket(key, lot);
             lastOfKey.growTo(key);

@@ -176,6 +176,11 @@ public final class Lanes {
         return replica.taken(owner);
     }
 
+    /** The entries of all validators that take room, but have no rows in the tables yet. */
+    public int unfiled() {
+        return checker.behind();
+    }
+
     public int bids(int owner) {
         return replica.bids(owner);
     }

@@ -8,6 +8,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Numbers one auction's well-signed slots, and knows a certified batch that has each. */
 public final class SlotIndex {
@@ -32,6 +33,10 @@ public final class SlotIndex {
     /** The slot's number, or {@link SlotTable#ABSENT}. */
     public int find(Digest slot) {
         return slots.find(slot);
+    }
+
+    public void prefetch(int from, int to, IntFunction<Digest> coming) {
+        slots.prefetch(from, to, coming);
     }
 
     public Digest slot(int number) {

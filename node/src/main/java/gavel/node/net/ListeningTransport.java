@@ -66,7 +66,7 @@ public final class ListeningTransport implements Transport, io.vertx.core.spi.tr
             @Override
             protected void initChannel(Channel listener) {
                 listeners.add(listener);
-                listener.pipeline().addLast(handler);
+                listener.pipeline().addLast(new ReceiveWindow(), handler);
             }
         });
         sockets.configure(config, domainSocket, bootstrap);

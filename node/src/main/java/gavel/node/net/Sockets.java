@@ -8,7 +8,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
@@ -102,6 +101,7 @@ final class Sockets implements AutoCloseable {
                 .group(prompt.loop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new ReceiveWindow())
                 .childHandler(initializer())
                 .bind(site.listenHost(), port)
                 .awaitUninterruptibly();
@@ -197,7 +197,7 @@ final class Sockets implements AutoCloseable {
                 .group(thread.loop())
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(new ChannelInboundHandlerAdapter())
+                .handler(new ReceiveWindow())
                 .connect(address)
                 .addListener((ChannelFuture connect) -> {
                     if (connect.isSuccess()) {

@@ -1,18 +1,14 @@
 package gavel.protocol.bid;
 
+import gavel.wire.Digest;
 import java.nio.LongBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /** Millions of rows of a few longs each, in pages that leave the heap when it is full. For one thread at a time. */
 public final class PagedRows {
     /** Where pages go when the heap has no room for them. For any thread. */
     public interface Overflow {
         Overflow NONE = new Overflow() {};
-
-        default boolean isNeeded() {
-            return pagesToMove() > 0;
-        }
 
         /** How many pages leave the heap for each that is added. */
         default int pagesToMove() {
@@ -29,7 +25,9 @@ public final class PagedRows {
 
     private final int columns;
     private final Overflow overflow;
-    private final List<LongBuffer> pages = new ArrayList<>();
+    private final Slabs slabs = new Slabs();
+    private LongBuffer[] pages = {};
+    private int pageCount;
 
     /** The pages before this one are in the overflow. */
     private int firstOnHeap;
@@ -41,21 +39,33 @@ public final class PagedRows {
 
     /** Adds rows of zeros until it has this one.  */
     public void growTo(int row) {
-        while (row >> PAGE_BITS >= pages.size()) {
-            pages.add(LongBuffer.allocate(columns << PAGE_BITS));
-            for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pages.size(); moved++) {
-                LongBuffer page = pages.get(firstOnHeap);
-                pages.set(firstOnHeap++, overflow.allocate(page.capacity()).put(page));
-            }
+        while (row >> PAGE_BITS >= pageCount) {
+            addPage();
         }
     }
 
     public long get(int row, int column) {
-        return pages.get(row >> PAGE_BITS).get(offset(row) + column);
+        return pages[row >> PAGE_BITS].get(offset(row) + column);
     }
 
     public void set(int row, int column, long value) {
-        pages.get(row >> PAGE_BITS).put(offset(row) + column, value);
+        pages[row >> PAGE_BITS].put(offset(row) + column, value);
+    }
+
+    /** A row's first four columns. */
+    Digest digest(int row) {
+        LongBuffer page = pages[row >> PAGE_BITS];
+        int at = offset(row);
+        return new Digest(page.get(at), page.get(at + 1), page.get(at + 2), page.get(at + 3));
+    }
+
+    private void addPage() {
+        pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount + 1);
+        pages[pageCount++] = slabs.take(columns << PAGE_BITS);
+        for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pageCount; moved++) {
+            LongBuffer page = pages[firstOnHeap];
+            pages[firstOnHeap++] = overflow.allocate(page.capacity()).put(page);
+        }
     }
 
     private int offset(int row) {

@@ -9,12 +9,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * An entry that is sealed, and whose link can still be chosen. That happens once, when it is first {@link Linker#link
  * linked} or {@link #signed signed}. It has no signature before then, so one slot never gets two links. Safe for any thread.
  */
 public final class Prepared {
+    /** Enough to share the fixed cost of signing, and few enough that a burst uses every core. */
+    private static final int SIGNED_TOGETHER = 256;
+
     final Digest auction;
     final Sealer.Bidder bidder;
     final boolean writeOnly;
@@ -38,22 +42,27 @@ public final class Prepared {
 
     /** The entries with the links that they have by now. Every later call gives the same bytes. Many cost far less each. */
     public static Entries signed(List<Prepared> entries) {
-        List<Prepared> unsigned =
-                entries.stream().filter(entry -> !entry.isSigned()).toList();
-        if (!unsigned.isEmpty()) {
-            unsigned.forEach(entry -> entry.fixLink(Optional::empty));
-            List<Signature> signatures = SigningKey.signAll(
-                    unsigned.stream().map(entry -> entry.bidder.key()).toList(),
-                    unsigned.stream()
-                            .map(entry -> Entries.signed(entry.slot, entry.bytes, 0))
-                            .toList());
-            for (int i = 0; i < unsigned.size(); i++) {
-                unsigned.get(i).sign(signatures.get(i));
-            }
-        }
+        entries.stream()
+                .filter(entry -> !entry.isSigned())
+                .gather(Gatherers.windowFixed(SIGNED_TOGETHER))
+                .toList()
+                .parallelStream()
+                .forEach(Prepared::signTogether);
         ByteBuffer all = ByteBuffer.allocate(entries.size() * Entries.SIZE);
         entries.forEach(entry -> all.put(entry.bytes));
         return new Entries(all.array());
+    }
+
+    private static void signTogether(List<Prepared> unsigned) {
+        unsigned.forEach(entry -> entry.fixLink(Optional::empty));
+        List<Signature> signatures = SigningKey.signAll(
+                unsigned.stream().map(entry -> entry.bidder.key()).toList(),
+                unsigned.stream()
+                        .map(entry -> Entries.signed(entry.slot, entry.bytes, 0))
+                        .toList());
+        for (int i = 0; i < unsigned.size(); i++) {
+            unsigned.get(i).sign(signatures.get(i));
+        }
     }
 
     public Digest slot() {

@@ -164,11 +164,22 @@ public record Sealer(Cluster cluster, Digest auction) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
         Map<Integer, BidKey> keys = new LinkedHashMap<>();
-        inRuns(
-                        bidsAmong(values, out.array(), writeOnly, random),
-                        random,
-                        run -> putCiphertexts(out.array(), run, random))
-                .forEach(keys::putAll);
+        for (int i = 0; i < values.size(); i++) {
+            if (values.get(i).amount().isPresent()) {
+                int at = i * Entries.SIZE;
+                byte[] fresh = new byte[writeOnly ? Digest.SIZE : 0];
+                random.nextBytes(fresh);
+                Element secret = secrets.memberSecret(out.array(), at, fresh);
+                out.put(at + Entries.U_AT, KeySecrets.memberU(secret).bytes());
+                BidKey bidKey = BidKey.derive(auction, out.array(), at, secret);
+                out.put(
+                        at + Entries.BODY_AT,
+                        bidKey.mask(
+                                out.getInt(at + Entries.U_AT),
+                                values.get(i).content().encode()));
+                keys.put(at, bidKey);
+            }
+        }
         Optional<BidKey> last = chain(out.array(), keys, Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
                 .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
@@ -202,8 +213,9 @@ public record Sealer(Cluster cluster, Digest auction) {
      */
     public List<Content> read(SigningKey key, Entries entries) {
         KeySecrets secrets = new KeySecrets(key, auction);
-        int[] bids =
-                IntStream.range(0, entries.count()).filter(entries::isSealed).toArray();
+        int[] bids = IntStream.range(0, entries.count())
+                .filter(entries::hasCiphertext)
+                .toArray();
         List<Optional<Element>> keys = Tdh2.reopen(
                 cluster.key(),
                 Arrays.stream(bids).mapToObj(entries::ciphertext).toList(),
@@ -214,6 +226,14 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < bids.length; i++) {
             int bid = bids[i];
             keys.get(i).ifPresent(k -> contents.set(bid, entries.open(auction, bid, k)));
+        }
+        for (int i = 0; i < entries.count(); i++) {
+            if (entries.isMember(i) && entries.isSealed(i)) {
+                Element secret = secrets.memberSecret(entries.bytes(), i * Entries.SIZE, new byte[0]);
+                if (KeySecrets.memberU(secret).equals(entries.ciphertext(i).u())) {
+                    contents.set(i, entries.open(auction, i, secret));
+                }
+            }
         }
         return contents;
     }
@@ -287,6 +307,8 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** Room for the values' entries, with all of each header. */
     private byte[] saltedHeaders(List<Value> values, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.allocate(values.size() * Entries.SIZE);
+        byte[] drawn = new byte[values.size() * Digest.SIZE];
+        random.nextBytes(drawn);
         for (int i = 0; i < values.size(); i++) {
             Value value = values.get(i);
             int at = i * Entries.SIZE;
@@ -301,8 +323,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                     value.mark());
             CurrentLayout.putScope(out.array(), at, value.scope());
             KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
-            byte[] fresh = new byte[Digest.SIZE];
-            random.nextBytes(fresh);
+            byte[] fresh = Arrays.copyOfRange(drawn, i * Digest.SIZE, (i + 1) * Digest.SIZE);
             out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, value.content(), fresh));
         }
         return out.array();

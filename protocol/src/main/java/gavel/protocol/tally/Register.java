@@ -258,6 +258,7 @@ public final class Register {
         int lane = copies.number(checked.batch().header().lane());
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
+
             int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
@@ -328,7 +329,7 @@ public final class Register {
     }
 
     private int number(VerifyingKey key) {
-        return keyNumbers.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
+        return keyNumbers.add(SlotTable.words(key));
     }
 
     private static int[] with(int[] values, int at, int value) {

@@ -370,6 +370,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                     .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
             bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 6)
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
+            bug("a sweep that leaves a bid standing", RESULTS_MATCH_THE_MODEL, 2)
+                    .in("protocol.tally.Scopes", "!swept.hasAnyAfter(date(top))", "true"),
             bug("half a set that counts", RESULTS_MATCH_THE_MODEL, 2)
                     .on("megawatts")
                     .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(members(set).toArray())"),

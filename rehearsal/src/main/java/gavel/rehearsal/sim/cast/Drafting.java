@@ -9,6 +9,7 @@ import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
 import gavel.protocol.bid.Sealer.Draft;
@@ -74,15 +75,18 @@ final class Drafting {
         int lot = dice.chance(0.95) ? old.entry().lot(0) : lot();
         Revision revision = old.revision() > 0 ? new Revision(old.revision() + dice.between(-1, 2)) : revision();
         int kind = dice.nextInt(4);
+        Scope scope = count() % 3 == 0 ? new Scope.Conditional(revision.value() - 1 - count() % 4) : Scope.LINE;
         if (kind == 0) {
-            add(Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK));
+            add(Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK)
+                    .with(count() % 3 == 1 ? Scope.SWEEP : scope));
         } else {
             boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
             Money amount = unchanged ? new Money(old.cents()) : price();
             Money deposit =
                     unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
             add(
-                    Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit),
+                    Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit)
+                            .with(scope),
                     unchanged
                             ? market.capacity()
                                     .mostlyKeep(old.megawatts(), listing.lots().get(lot))
@@ -105,18 +109,11 @@ final class Drafting {
         if (values.isEmpty()) {
             return;
         }
-        Sealer.SealedSet set = sealer.sealSet(values, dice);
+        Sealer.SealedSet set = count() % 2 == 0 ? sealer.sealBook(values, false, dice) : sealer.sealSet(values, dice);
         for (int at = 0; at < values.size(); at++) {
             Value value = values.get(at);
             long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
-            add(
-                    bidder,
-                    set.members().only(at),
-                    value.amount().isPresent(),
-                    cents,
-                    value.megawatts(),
-                    value.line(),
-                    revision.value());
+            add(bidder, set.members().only(at), false, cents, value.megawatts(), value.line(), revision.value());
         }
         add(bidder, set.commit(), true, Amounts.UNOPENABLE, 0, Line.FIRST, revision.value());
         if (dice.chance(0.25)) {

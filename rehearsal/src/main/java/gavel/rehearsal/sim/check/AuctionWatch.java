@@ -373,7 +373,9 @@ public final class AuctionWatch {
             BARRED_KEYS_WIN_NOTHING.require(!model().isBarred(bid), () -> bid + " stands, and its key is barred");
             for (Acknowledged confirmed : receipts) {
                 CONFIRMED_VALUES_HOLD.require(
-                        confirmed.bid().revision() <= bid.revision() || !model().shareALine(bid, confirmed.bid()),
+                        confirmed.bid().revision() <= bid.revision()
+                                || !model().shareALine(bid, confirmed.bid())
+                                || model().hasLapsed(confirmed.bid()),
                         () -> bid + " stands, though the later " + confirmed.bid() + " had a receipt");
             }
         });

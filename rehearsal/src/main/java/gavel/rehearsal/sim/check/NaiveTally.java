@@ -4,6 +4,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.tally.LotResult;
@@ -23,19 +24,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What an auction's rows and winners must be, worked out slowly from the cut and the amounts that bidders chose. */
 final class NaiveTally {
     /** One copy of an entry in the cut. */
     record Copy(Bid bid, Rank rank) {}
 
-    /** The highest revision, then the lowest tag, then a withdrawal, and then the lowest slot. */
-    private static final Comparator<Copy> STANDING_FIRST = Comparator.comparing(
-            Copy::bid,
-            Comparator.comparingLong((Bid bid) -> -bid.revision())
-                    .thenComparing(bid -> bid.entry().tag(0), Long::compareUnsigned)
-                    .thenComparing(bid -> !bid.entry().isWithdrawal(0))
-                    .thenComparing(bid -> bid.slot().toString()));
+    private static final Comparator<Bid> LATEST_FIRST = Comparator.comparingLong((Bid bid) -> -bid.revision())
+            .thenComparing(bid -> bid.entry().tag(0), Long::compareUnsigned);
+
+    private static final Comparator<Bid> TOP_FIRST = LATEST_FIRST
+            .thenComparing(bid -> !bid.entry().isWithdrawal(0))
+            .thenComparing(bid -> bid.slot().toString());
+
+    private static final Comparator<Copy> STANDING_FIRST = Comparator.comparing(Copy::bid, TOP_FIRST);
 
     private final Cluster cluster;
     private final Listing listing;
@@ -46,6 +49,7 @@ final class NaiveTally {
     /** Each slot's earliest well-signed copy, or else its earliest. */
     private final Map<Digest, Copy> counted = new LinkedHashMap<>();
 
+    private final List<Bid> sweeps;
     private final Map<Copy, Status> statuses = new HashMap<>();
     private final Map<String, Long> fundsLeft;
     private final List<LotResult> lots = new ArrayList<>();
@@ -64,6 +68,11 @@ final class NaiveTally {
         this.sets = new NaiveSets(counted.values().stream()
                 .filter(copy -> isWellSigned(copy.bid()))
                 .toList());
+        this.sweeps = counted.values().stream()
+                .map(Copy::bid)
+                .filter(bid -> bid.entry().scope(0).equals(Scope.SWEEP))
+                .filter(bid -> counts(bid) || !sets.rowOf(bid.slot()).equals(bid.slot()))
+                .toList();
         counted.values().removeIf(copy -> copy.bid().entry().isCommit(0));
         counted.values().stream()
                 .sorted(Comparator.comparing(sets::rank))
@@ -137,7 +146,8 @@ final class NaiveTally {
         if (!counts(bid)) {
             return sets.isIncomplete(bid) ? Status.INCOMPLETE : Status.LOT_WITHDRAWN;
         }
-        boolean stands = line(bid).getFirst().equals(copy);
+        boolean stands = line(bid).stream().limit(1).anyMatch(copy::equals)
+                && sweepsAfter(bid).isEmpty();
         if (bid.entry().isWithdrawal(0)) {
             return stands ? Status.APPLIED : Status.VOID;
         }
@@ -174,12 +184,50 @@ final class NaiveTally {
                 .toList();
     }
 
-    /** From its top down. It is empty for an entry that does not count. */
+    /** From its top down, as far as no sweep parts it. It is empty for an entry that does not count, or has lapsed. */
     private List<Copy> line(Bid bid) {
         return counted.values().stream()
-                .filter(other -> shareALine(bid, other.bid()))
+                .filter(other -> shareALine(bid, other.bid()) && !hasLapsed(bid) && !hasLapsed(other.bid()))
+                .filter(other -> sweepsAfter(bid).equals(sweepsAfter(other.bid())))
                 .sorted(STANDING_FIRST)
                 .toList();
+    }
+
+    /** Those that end the entry, and put nothing of their own date on its line. */
+    private List<Bid> sweepsAfter(Bid bid) {
+        return sweepsOver(bid)
+                .filter(sweep -> LATEST_FIRST.compare(sweep, bid) < 0)
+                .filter(sweep -> empties(sweep, bid))
+                .toList();
+    }
+
+    private Stream<Bid> sweepsOver(Bid bid) {
+        return sweeps.stream()
+                .filter(sweep -> sweep.entry().key(0).equals(bid.entry().key(0)))
+                .filter(sweep -> sweep.entry().isCommit(0)
+                        || sweep.entry().lot(0) == bid.entry().lot(0));
+    }
+
+    private boolean empties(Bid sweep, Bid onLine) {
+        return beside(onLine).noneMatch(other -> LATEST_FIRST.compare(sweep, other) == 0 && !hasLapsed(other));
+    }
+
+    boolean hasLapsed(Bid bid) {
+        if (!(bid.entry().scope(0) instanceof Scope.Conditional(long seen))) {
+            return false;
+        }
+        return beside(bid)
+                        .filter(other -> other.revision() > seen && TOP_FIRST.compare(bid, other) < 0)
+                        .filter(other -> other.entry().isWithdrawal(0)
+                                || other.entry().mark(0) != bid.entry().mark(0))
+                        .anyMatch(other -> !hasLapsed(other))
+                || sweepsOver(bid)
+                        .anyMatch(sweep ->
+                                sweep.revision() > seen && LATEST_FIRST.compare(bid, sweep) < 0 && empties(sweep, bid));
+    }
+
+    private Stream<Bid> beside(Bid bid) {
+        return counted.values().stream().map(Copy::bid).filter(other -> shareALine(bid, other));
     }
 
     private Rank tieRank(Copy standing) {
