@@ -4,6 +4,10 @@ import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.api.Reason;
+import gavel.protocol.api.Answers;
+import java.util.HashSet;
+import java.util.Set;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -48,6 +52,35 @@ class SlowClusterTest extends OnScriptedCluster {
         }
         client.runMs(10_000);
         assertThat(client.hangUps).isBetween(1, QUORUM - 1);
+    }
+
+    @Test
+    void ofManyBidsThatWaitForTheirTurnOnlyTheOldestLooksElsewhere() {
+        ManualTransport client = new ManualTransport(servers.cluster, SIZE, 1);
+        Set<Entries> held = new HashSet<>();
+        client.keeps = request -> held.add(request.entries());
+        client.script = request -> Answers.all(request.entries().count(), new Answers.Refused(Reason.BUSY, 100));
+        for (int bid = 0; bid < 50; bid++) {
+            var _ = client.send(entry(bid));
+            client.runMs(20);
+            for (int notice = 0; notice < 3; notice++) {
+                client.kept.getLast().onNotice();
+            }
+        }
+        client.requests.clear();
+        client.runMs(5_000);
+        assertThat(client.requests).extracting(ManualTransport.Request::entries).containsOnly(entry(0));
+    }
+
+    @Test
+    void aBidDoesNotWaitForAHandshakeToTakeItsPlace() {
+        ManualTransport client = swamped(2);
+        var _ = client.send(entry(1));
+        client.runMs(1_000);
+
+        var _ = client.send(entry(2));
+        client.runMs(20);
+        assertThat(client.requests).anyMatch(request -> request.validator() <= 2 && request.entries().equals(entry(2)));
     }
 
     private ManualTransport swamped(int connections) {

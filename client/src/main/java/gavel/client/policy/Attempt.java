@@ -63,7 +63,7 @@ final class Attempt implements Errands.Listener {
 
     void measure() {
         if (isTypical()) {
-            routes.receiptTook(route, repliedNs - sentNs, wave > 1, notices > 1);
+            routes.receiptTook(route, repliedNs - sentNs, wave != 1, notices > 1);
         }
     }
 

@@ -21,11 +21,14 @@ final class Backlog {
     private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Transport transport;
-    private final NavigableMap<Long, Delivery> waiting = new TreeMap<>();
+    private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
     private long turns;
     private boolean waking;
     private long filledNs;
     private long wokenNs;
+
+    /** When the latest delivery that has a receipt began. */
+    private long servedNs;
 
     /** While a large backlog is being woken, the turn that this has reached. */
     private OptionalLong reached = OptionalLong.empty();
@@ -34,14 +37,15 @@ final class Backlog {
         this.transport = transport;
         this.filledNs = transport.monotonicNs() - PACE_NS;
         this.wokenNs = filledNs;
+        this.servedNs = filledNs;
     }
 
     long nextTurn() {
         return turns++;
     }
 
-    void add(long turn, Delivery delivery) {
-        waiting.put(turn, delivery);
+    void add(long turn, Waiter waiter) {
+        waiting.put(turn, waiter);
     }
 
     void remove(long turn) {
@@ -54,7 +58,7 @@ final class Backlog {
             return;
         }
         filledNs = transport.monotonicNs();
-        Map.Entry<Long, Delivery> next = waiting.ceilingEntry(reached.orElse(0));
+        Map.Entry<Long, Waiter> next = waiting.ceilingEntry(reached.orElse(0));
         for (int asked = 0;
                 next != null && asked < MOST_ASKED_FOR_A_CONVOY && convoy.entries() < MOST_IN_A_CONVOY;
                 asked++) {
@@ -63,8 +67,18 @@ final class Backlog {
         }
     }
 
-    /** Some bid has got in. The others try once the rest of that answer has been heard. */
-    void wake() {
+    /**
+     * Whether a delivery that a validator holds is merely waiting for its turn: an older one is held too, and none that began
+     * over {@code marginNs} later has a receipt. The oldest then looks for a quicker validator on behalf of all.
+     */
+    boolean isInItsTurn(long turn, long startNs, long marginNs) {
+        Map.Entry<Long, Waiter> oldest = waiting.firstEntry();
+        return oldest != null && oldest.getKey() < turn && oldest.getValue().isHeld() && servedNs - startNs < marginNs;
+    }
+
+    /** A delivery that began then has got in. The others try once the rest of that answer has been heard. */
+    void wake(long startNs) {
+        servedNs = startNs - servedNs > 0 ? startNs : servedNs;
         if (!waking && !waiting.isEmpty()) {
             waking = true;
             var _ = transport.after(restNs(wokenNs), this::wakeAll);
@@ -75,7 +89,7 @@ final class Backlog {
         waking = false;
         wokenNs = transport.monotonicNs();
         boolean large = isLarge();
-        for (Map.Entry<Long, Delivery> next : new TreeMap<>(waiting).entrySet()) {
+        for (Map.Entry<Long, Waiter> next : new TreeMap<>(waiting).entrySet()) {
             reached = large ? OptionalLong.of(next.getKey()) : OptionalLong.empty();
             next.getValue().wake();
         }

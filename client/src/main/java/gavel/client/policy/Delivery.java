@@ -21,8 +21,7 @@ import java.util.function.Predicate;
  *   <li>When a receipt is late, it sends two copies, and after as long again two more. Further notices say that the
  *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
  *       go even then, but only a validator that is quick takes one.
- *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} the client's bids ask one
- *       validator at a time, ever more seldom, until one has a quick receipt. Meanwhile they are in its {@link Backlog}.
+ *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} its {@link Waiter} sets the pace.
  *   <li>A burst first waits for its place in the client's {@link Window}.
  * </ul>
  */
@@ -31,48 +30,29 @@ public final class Delivery {
     public static final int BURST = 16;
 
     /** With the first request that makes five, which are all to liars three times in 10,000. */
-    private static final int COPIES = 4;
+    static final int COPIES = 4;
 
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = MILLISECONDS.toNanos(2_000);
 
-    /** A timer that fires this late shows that the thread is behind, so the answer may be waiting in its socket. */
-    private static final long BEHIND_NS = MILLISECONDS.toNanos(10);
-
-    /** In an outage, one try in this many may be to a new validator. A handshake costs as much as five requests. */
-    private static final int TRIES_PER_DIAL = 4;
+    final Errands errands;
+    final long startNs;
+    final Deadline deadline;
+    final Attempts attempts = new Attempts();
 
     private final Routes routes;
     private final Transport transport;
-    private final Errands errands;
     private final Parcels parcels;
-    private final long startNs;
-    private final Deadline deadline;
-    private final long turn;
     private final boolean burst;
     private final Window.Place place;
-    private final List<Attempt> flying = new ArrayList<>(1);
-
-    /** Those that have answered with no receipt, in this round of all validators. */
-    private ValidatorSet tried = ValidatorSet.NONE;
-
-    private ValidatorSet busy = ValidatorSet.NONE;
-    private ValidatorSet refusers = ValidatorSet.NONE;
+    private final Lookout lookout;
+    private final Waiter waiter;
     private int waves;
-    private int turnedAway;
-    private long askedNs;
-    private long receiptDueNs;
     private long servedNs;
     private boolean examined;
 
-    /** Whether a notice has come since the latest wave. */
-    private boolean noticed;
-
     /** Whether a copy waits for a validator to show itself alive. */
     private boolean seeking;
-
-    /** Whether another bid's receipt has cut a wait short since one last ran out. Its trouble may be its own. */
-    private boolean woken;
 
     private Delivery(Routes routes, Errands errands, List<Parcel> parcels) {
         this.routes = routes;
@@ -83,9 +63,10 @@ public final class Delivery {
         this.startNs = transport.monotonicNs();
         this.servedNs = startNs;
         this.deadline = new Deadline(transport, errands.closeNs());
-        this.turn = routes.backlog.nextTurn();
+        this.lookout = new Lookout(this, routes);
+        this.waiter = new Waiter(this, routes);
         this.place =
-                routes.window.new Place(parcels.getFirst().queue(errands.auction()), parcels.size(), this::sendOne);
+                routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
     }
 
     /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */
@@ -93,134 +74,43 @@ public final class Delivery {
         new Delivery(routes, errands, parcels).sendOne();
     }
 
-    /**
-     * Joins another delivery's request, unless that would be in vain.
-     *
-     * @param asWoken whether this takes the place of a {@link #wake}, and so happens once in a wait
-     */
-    void goAlong(Convoy convoy, Errands others, Route route, boolean asWoken) {
-        if (others.equals(errands)
-                && !(asWoken && woken)
-                && isStranded()
-                && !refusers.has(route.validator)
-                && flying.stream().noneMatch(attempt -> attempt.route.equals(route))
-                && !isOver()) {
-            woken |= asWoken;
-            waves++;
-            awaitWave(board(convoy, route, false));
-            if (isInOutage()) {
-                waitInOutage();
-            }
-        }
-    }
-
-    /** Another of the client's bids has a receipt. */
-    void wake() {
-        if (!woken && (isStranded() || (!isInOutage() && transport.monotonicNs() - askedNs > routes.trustNs()))) {
-            woken = true;
-            sendOne();
-        }
-    }
-
-    /** Whether no validator has the entries, and none that was asked shows any life. */
-    private boolean isStranded() {
-        long nowNs = transport.monotonicNs();
-        return flying.stream().allMatch(attempt -> attempt.notices == 0 && attempt.route.isSilent(nowNs));
-    }
-
-    private void sendOne() {
-        routes.backlog.remove(turn);
+    void sendOne() {
+        routes.backlog.remove(waiter.turn);
         // One that begins after the close only asks for receipts, and has little time for that.
         if (burst && deadline.beganBeforeTheClose() && !isOver() && !place.take()) {
             schedule(Long.MAX_VALUE, this::sendOne);
             return;
         }
-        if (isInOutage()) {
-            sendInOutage();
+        if (waiter.isInOutage()) {
+            waiter.tryOnce();
             return;
         }
         boolean mayDial = routes.mayDialFreely();
         long withinNs = waves == 0 && !burst ? routes.worthLeavingNs() : 0;
-        if (isOver() || send(1, withinNs, route -> mayDial || route.isLinked())) {
+        if (isOver()) {
             return;
         }
-        if (asked().size() < routes.cluster().size()) {
+        if (send(1, withinNs, route -> mayDial || route.isLinked())) {
+            takeAPlace();
+        } else if (attempts.asked().size() < routes.cluster().size()) {
+            takeAPlace();
             seek();
         } else {
-            tried = ValidatorSet.NONE;
+            attempts.tried = ValidatorSet.NONE;
             pause(0);
         }
     }
 
-    private void sendInOutage() {
-        if (isOver()) {
-            return;
-        }
-        long nowNs = transport.monotonicNs();
-        // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
-        tried = refusers;
-        long holders = holders();
-        boolean isDialsTurn = waves > 0 && transport.random().nextInt(TRIES_PER_DIAL) == 0;
-        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections()) && !routes.isServedSlowly();
-        boolean cornered = isCornered();
-        if (holders <= routes.expendable()) {
-            send(
-                    1,
-                    holders > 0 ? (nowNs - startNs) / 2 : 0,
-                    route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
-        }
-        askedNs = nowNs;
-        waitInOutage();
-    }
-
-    /** So few may be liars or out of room, and an open connection would always be preferred to a new one. */
-    private boolean isCornered() {
-        return (busy.size() > 0 || refusers.size() > 0)
-                && busy.size() <= routes.expendable()
-                && routes.best(busy, route -> route.isLinked() && !refusers.has(route.validator))
-                        .isEmpty();
-    }
-
-    private void waitInOutage() {
-        seeking = false;
-        long sinceNs = transport.monotonicNs() - askedNs;
-        long usableNs = deadline.untilCloseNs() + sinceNs - routes.trustNs();
-        schedule(routes.outage.gapNs(troubleNs(), usableNs, transport.random()) - sinceNs, () -> {
-            woken = false;
-            noteTrouble();
-            sendOne();
-        });
-        routes.backlog.add(turn, this);
-    }
-
-    /** A bid's first request, its copies and one new connection are all to liars for one client in 50,000. */
-    private void noteTrouble() {
-        long nowNs = transport.monotonicNs();
-        if (!burst && !isOver() && (turnedAway > COPIES + 1 || nowNs - startNs > troubleNs())) {
-            routes.outage.seen(nowNs - startNs, nowNs);
-        }
-    }
-
-    /** Longer than a few dead or dishonest validators can hold a bid. */
-    private long troubleNs() {
-        return routes.trustNs() * 3 / 2;
-    }
-
-    /** After the close a bid needs many validators' word, and a burst is few requests for its size. */
-    private boolean isInOutage() {
-        return !burst && routes.outage.isOn(transport.monotonicNs()) && deadline.untilCloseNs() > 0;
-    }
-
     /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */
-    private boolean send(int copies, long withinNs, Predicate<Route> wanted) {
+    boolean send(int copies, long withinNs, Predicate<Route> wanted) {
         long nowNs = transport.monotonicNs();
         long extraNs = Long.MAX_VALUE;
         for (int sent = 0; sent < copies; sent++) {
-            Optional<Route> next = routes.best(asked(), wanted.and(route -> !route.isSilent(nowNs)));
+            Optional<Route> next = routes.best(attempts.asked(), wanted.and(route -> !route.isSilent(nowNs)));
             if (next.isPresent()) {
                 waves += sent == 0 ? 1 : 0;
                 Convoy convoy = new Convoy();
-                extraNs = Math.min(extraNs, board(convoy, next.get(), withinNs > 0));
+                extraNs = Math.min(extraNs, board(convoy, next.get(), waves, withinNs > 0));
                 if (withinNs == 0 && !burst) {
                     routes.backlog.fill(convoy, errands, next.get());
                 }
@@ -233,66 +123,64 @@ public final class Delivery {
         return true;
     }
 
+    /** Entries that wait for a new connection have no place in any queue, and a silent one may only be far behind. */
+    void takeAPlace() {
+        if (!attempts.any(attempt -> attempt.route.isOpen())) {
+            long nowNs = transport.monotonicNs();
+            routes.best(attempts.asked(), route -> route.isOpen() && route.isSilent(nowNs)).ifPresent(route -> {
+                Convoy convoy = new Convoy();
+                // It is in no wave, so nothing waits for its answer.
+                board(convoy, route, 0, false);
+                convoy.submit(errands, route.validator, 0);
+            });
+        }
+    }
+
+    /** Sends a wave in another delivery's request. */
+    void join(Convoy convoy, Route route) {
+        waves++;
+        awaitWave(board(convoy, route, waves, false));
+    }
+
     /** Returns how much longer than usual the answer may take. */
-    private long board(Convoy convoy, Route route, boolean choosy) {
-        Attempt attempt = new Attempt(this, routes, route, parcels.open(), waves, choosy);
-        flying.add(attempt);
-        convoy.add(turn, attempt.asked, attempt);
+    private long board(Convoy convoy, Route route, int wave, boolean choosy) {
+        Attempt attempt = new Attempt(this, routes, route, parcels.open(), wave, choosy);
+        attempts.flying.add(attempt);
+        convoy.add(waiter.turn, attempt.asked, attempt);
         // A copy can take room for good, and those of bursts add up to a good part of a shard.
         return routes.carry(route, attempt.asked.size()) + (burst ? deadline.spareNs() : 0);
     }
 
     private void awaitWave(long extraNs) {
-        noticed = false;
         seeking = false;
-        askedNs = transport.monotonicNs();
-        receiptDueNs = askedNs + extraNs + deadline.grown(routes.wordNs(), 1);
-        whenLate(extraNs + deadline.grown(routes.noticeNs(), 4), true);
+        waiter.askedNs = transport.monotonicNs();
+        lookout.onWave(extraNs);
     }
 
-    /** Never blames a validator for this machine's own delay in reading or verifying its answer. */
-    private void whenLate(long delayNs, boolean mayBeBehind) {
-        long dueNs = transport.monotonicNs() + delayNs;
-        schedule(delayNs, () -> {
-            long nowNs = transport.monotonicNs();
-            if (isOver()) {
-                return;
-            }
-            if (noticed && receiptDueNs - nowNs > 0) {
-                whenLate(receiptDueNs - nowNs, true);
-            } else if ((mayBeBehind && nowNs - dueNs > BEHIND_NS)
-                    || flying.stream().anyMatch(attempt -> attempt.replied)) {
-                whenLate(BEHIND_NS, false);
-            } else {
-                onLate(nowNs);
-            }
-        });
-    }
-
-    private void onLate(long nowNs) {
-        flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
-        tried = nowNs - startNs < LONG_NS ? tried : ValidatorSet.NONE;
-        long holders = holders();
+    void onLate(long nowNs) {
+        attempts.flying.forEach(attempt -> attempt.route.blame(Grade.SLOW, nowNs));
+        attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : ValidatorSet.NONE;
+        long holders = attempts.holders();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
-        boolean excused = flying.stream().anyMatch(attempt -> attempt.notices > 2);
-        noteTrouble();
-        if (isInOutage()) {
-            waitInOutage();
+        boolean excused = attempts.any(attempt -> attempt.notices > 2);
+        waiter.noteTrouble();
+        if (waiter.isInOutage()) {
+            waiter.awaitNextTry();
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
-            whenLate(LONG_NS, true);
+            lookout.lookIn(LONG_NS);
         } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
             schedule(LONG_NS / 2, this::sendOne);
-        } else if (!noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
+        } else if (!lookout.noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
             seek();
         }
     }
 
     private void seek() {
         if (!send(1, 0, route -> route.isHeardSince(startNs))) {
-            whenLate(deadline.grown(noticed ? routes.wordNs() : routes.pongNs(), noticed ? 1 : 4), true);
-            routes.seekLife(asked());
+            lookout.lookIn(deadline.grown(lookout.noticed ? routes.wordNs() : routes.pongNs(), lookout.noticed ? 1 : 4));
+            routes.seekLife(attempts.asked());
             if (!seeking) {
                 seeking = true;
                 routes.whenHeard(this::onHeard);
@@ -307,18 +195,11 @@ public final class Delivery {
     }
 
     void onNotice(Attempt attempt) {
-        long nowNs = transport.monotonicNs();
+        lookout.onNotice(attempt.notices);
         if (attempt.notices == 1) {
-            noticed = true;
             seeking = false;
-            boolean first = holders() == 1 && !parcels.open().isEmpty();
-            routes.noticed(attempt.route, nowNs - attempt.sentNs, attempt.isTypical() && first);
-        } else {
-            // The second buys only the time until the third, since its sender may be about to die.
-            long allowedNs = attempt.notices == 2
-                    ? Math.min(routes.trustNs(), nowNs - startNs + 2 * routes.noticeNs())
-                    : Math.max(routes.trustNs(), routes.receiptNs());
-            receiptDueNs = startNs + Math.max(allowedNs, receiptDueNs - startNs);
+            boolean first = attempts.holders() == 1 && !parcels.open().isEmpty();
+            routes.noticed(attempt.route, transport.monotonicNs() - attempt.sentNs, attempt.isTypical() && first);
         }
     }
 
@@ -355,11 +236,10 @@ public final class Delivery {
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
         if (found.refused) {
-            refusers = refusers.with(route.validator);
+            attempts.refusers = attempts.refusers.with(route.validator);
         }
         if (found.failed || found.pending || (found.retryAfterMs >= 0 && !attempt.choosy)) {
-            turnedAway++;
-            noteTrouble();
+            waiter.onTurnedAway();
         }
         if (found.failed || found.pending) {
             route.blame(found.failed ? Grade.FAILED : Grade.SLOW, nowNs);
@@ -372,7 +252,7 @@ public final class Delivery {
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
             }
-            routes.backlog.wake();
+            routes.backlog.wake(startNs);
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
@@ -396,49 +276,49 @@ public final class Delivery {
      */
     private void onBusy(Attempt attempt, long hintNs) {
         int validator = attempt.route.validator;
-        flying.remove(attempt);
+        attempts.flying.remove(attempt);
         if (attempt.choosy && attempt.wave > 1) {
             // It bears out the word that the whole cluster is slow.
-            noticed = true;
+            lookout.noticed = true;
             return;
         }
         attempt.route.blame(Grade.BUSY, transport.monotonicNs());
-        if (busy.has(validator)) {
-            tried = tried.with(validator);
+        if (attempts.busy.has(validator)) {
+            attempts.tried = attempts.tried.with(validator);
             if (!examined) {
                 examined = true;
                 parcels.examine(parcels.open(), _ -> isOver());
             }
         }
-        busy = busy.with(validator);
+        attempts.busy = attempts.busy.with(validator);
         // One that says so promptly lacks room and not time, so a handshake is no burden.
         if (attempt.wasPrompt()
                 && !attempt.choosy
-                && flying.isEmpty()
-                && isCornered()
+                && attempts.flying.isEmpty()
+                && attempts.isCornered(routes)
                 && !isOver()
                 && send(1, 0, route -> !route.isLinked())) {
             return;
         }
-        goOn(false, !attempt.choosy && !routes.hasRoom(asked()), hintNs);
+        goOn(false, !attempt.choosy && !routes.hasRoom(attempts.asked()), hintNs);
     }
 
     private void moveOn(Attempt attempt) {
-        flying.remove(attempt);
-        tried = tried.with(attempt.route.validator);
-        boolean refused = refusers.has(attempt.route.validator);
-        goOn(refused, !refused && tried.size() > 1 && routes.haveMostFailed(), 0);
+        attempts.flying.remove(attempt);
+        attempts.tried = attempts.tried.with(attempt.route.validator);
+        boolean refused = attempts.refusers.has(attempt.route.validator);
+        goOn(refused, !refused && attempts.tried.size() > 1 && routes.haveMostFailed(), 0);
     }
 
     /** Nothing is sent while a request of the latest wave is still out with the timer on it. */
     private void goOn(boolean wasRefused, boolean afterPause, long hintNs) {
-        if (isOver() || flying.stream().anyMatch(other -> other.wave == waves)) {
+        if (isOver() || attempts.any(other -> other.wave == waves)) {
             return;
         }
         // A refusal says nothing of the outage, and no validator can give a second. Waiting after each would let liars
         // use up the time.
-        if (isInOutage() && turnedAway > 0 && !wasRefused) {
-            waitInOutage();
+        if (waiter.isInOutage() && waiter.wasTurnedAway() && !wasRefused) {
+            waiter.awaitNextTry();
         } else if (afterPause) {
             pause(hintNs);
         } else {
@@ -448,10 +328,9 @@ public final class Delivery {
 
     /** For when no validator is worth asking. Refusing the same entries again and again would keep them from their work. */
     private void pause(long hintNs) {
-        seeking = false;
         long waitNs =
-                Math.clamp(deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * BEHIND_NS, LONG_NS);
-        schedule(transport.random().nextLong(waitNs / 2, waitNs), () -> {
+                Math.clamp(deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * Lookout.BEHIND_NS, LONG_NS);
+        rest(transport.random().nextLong(waitNs / 2, waitNs), () -> {
             if (hintNs > 0) {
                 // Validators are also busy for an account that has no room, which may last.
                 place.leave();
@@ -460,27 +339,29 @@ public final class Delivery {
         });
     }
 
-    private void schedule(long delayNs, Runnable action) {
-        routes.backlog.remove(turn);
+    /** Sends nothing meanwhile. */
+    void rest(long delayNs, Runnable then) {
+        seeking = false;
+        schedule(delayNs, then);
+    }
+
+    void schedule(long delayNs, Runnable action) {
+        routes.backlog.remove(waiter.turn);
         deadline.schedule(delayNs, action);
     }
 
-    private long holders() {
-        return flying.stream().filter(attempt -> attempt.notices > 0).count();
+    boolean hasAsked() {
+        return waves > 0;
     }
 
-    private ValidatorSet asked() {
-        ValidatorSet asked = tried;
-        for (Attempt attempt : flying) {
-            asked = asked.with(attempt.route.validator);
-        }
-        return asked;
+    long ageNs() {
+        return transport.monotonicNs() - startNs;
     }
 
-    private boolean isOver() {
-        boolean over = parcels.settle(!flying.isEmpty(), () -> deadline.giveUpNs(holders() > 0));
+    boolean isOver() {
+        boolean over = parcels.settle(!attempts.flying.isEmpty(), () -> deadline.giveUpNs(attempts.holders() > 0));
         if (over) {
-            routes.backlog.remove(turn);
+            routes.backlog.remove(waiter.turn);
             deadline.cancel();
             place.leave();
         }

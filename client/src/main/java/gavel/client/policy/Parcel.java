@@ -1,6 +1,7 @@
 package gavel.client.policy;
 
 import gavel.client.Fate;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -54,8 +55,16 @@ public final class Parcel {
         return fate;
     }
 
-    Window.Queue queue(Digest auction) {
-        return new Window.Queue(auction, entries.key(index), change);
+    /** Requests that mix several accounts' entries share one queue, and so keep their order. */
+    static Window.Queue queue(List<Parcel> parcels, Digest auction) {
+        VerifyingKey key = parcels.getFirst().key();
+        return parcels.stream().allMatch(parcel -> parcel.key().equals(key))
+                ? new Window.Queue(auction, Optional.of(key), parcels.getFirst().change)
+                : new Window.Queue(auction, Optional.empty(), false);
+    }
+
+    private VerifyingKey key() {
+        return entries.key(index);
     }
 
     Digest leaf() {

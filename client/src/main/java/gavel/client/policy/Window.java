@@ -1,5 +1,6 @@
 package gavel.client.policy;
 
+import java.util.Optional;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
@@ -15,7 +16,7 @@ import java.util.SequencedSet;
  * <p>The rest wait in queues that take turns, so that a large file holds up no other account, auction or change.
  */
 final class Window {
-    record Queue(Digest auction, VerifyingKey key, boolean changes) {}
+    record Queue(Digest auction, Optional<VerifyingKey> key, boolean changes) {}
 
     /** One delivery's claim to a part of the window. */
     final class Place {

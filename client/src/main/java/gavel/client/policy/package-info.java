@@ -4,9 +4,10 @@
  * so the simulator runs them against real validators. One thread runs all those of a client.
  *
  * <ul>
- *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Parcels} weighs the answers.
- *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has the deliveries that
- *       wait meanwhile, and a {@code Convoy} carries them together.
+ *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Attempts} has whom it has
+ *       asked, {@code Lookout} says when they are late, and {@code Parcels} weighs their answers.
+ *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has a {@code Waiter}
+ *       for each delivery meanwhile, and a {@code Convoy} carries them together.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.
  *   <li>{@code Patience} says how long a notice and a receipt may take.
  *   <li>{@code Upkeep} opens connections before they are needed, and keeps them alive.

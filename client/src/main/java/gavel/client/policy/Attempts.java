@@ -1,0 +1,46 @@
+package gavel.client.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Which validators one {@link Delivery} has asked, and how they have answered. */
+final class Attempts {
+    final List<Attempt> flying = new ArrayList<>(1);
+
+    /** Those that have answered with no receipt, in this round of all validators. */
+    ValidatorSet tried = ValidatorSet.NONE;
+
+    ValidatorSet busy = ValidatorSet.NONE;
+    ValidatorSet refusers = ValidatorSet.NONE;
+
+    boolean any(Predicate<Attempt> condition) {
+        return flying.stream().anyMatch(condition);
+    }
+
+    /** How many have said that they have the entries, and have yet to answer. */
+    long holders() {
+        return flying.stream().filter(attempt -> attempt.notices > 0).count();
+    }
+
+    ValidatorSet asked() {
+        ValidatorSet asked = tried;
+        for (Attempt attempt : flying) {
+            asked = asked.with(attempt.route.validator);
+        }
+        return asked;
+    }
+
+    /** Whether no validator has the entries, and none that was asked shows any life. */
+    boolean isStranded(long nowNs) {
+        return !any(attempt -> attempt.notices > 0 || !attempt.route.isSilent(nowNs));
+    }
+
+    /** So few may be liars or out of room, and an open connection would always be preferred to a new one. */
+    boolean isCornered(Routes routes) {
+        return (busy.size() > 0 || refusers.size() > 0)
+                && busy.size() <= routes.expendable()
+                && routes.best(busy, route -> route.isLinked() && !refusers.has(route.validator))
+                        .isEmpty();
+    }
+}

@@ -1,0 +1,66 @@
+package gavel.client.policy;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Says when the notice or the receipt for a {@link Delivery}'s latest wave of requests is late. */
+final class Lookout {
+    /** A timer that fires this late shows that the thread is behind, so the answer may be waiting in its socket. */
+    static final long BEHIND_NS = MILLISECONDS.toNanos(10);
+
+    /** Whether a notice has come since the latest wave. */
+    boolean noticed;
+
+    private final Delivery delivery;
+    private final Routes routes;
+    private final Transport transport;
+    private long receiptDueNs;
+
+    Lookout(Delivery delivery, Routes routes) {
+        this.delivery = delivery;
+        this.routes = routes;
+        this.transport = routes.transport();
+    }
+
+    /** @param extraNs how much longer than usual the answer may take */
+    void onWave(long extraNs) {
+        noticed = false;
+        receiptDueNs = transport.monotonicNs() + extraNs + delivery.deadline.grown(routes.wordNs(), 1);
+        lookIn(extraNs + delivery.deadline.grown(routes.noticeNs(), 4));
+    }
+
+    /** @param notices how many its sender has sent */
+    void onNotice(int notices) {
+        if (notices == 1) {
+            noticed = true;
+            return;
+        }
+        // The second buys only the time until the third, since its sender may be about to die.
+        long allowedNs = notices == 2
+                ? Math.min(routes.trustNs(), delivery.ageNs() + 2 * routes.noticeNs())
+                : Math.max(routes.trustNs(), routes.receiptNs());
+        receiptDueNs = delivery.startNs + Math.max(allowedNs, receiptDueNs - delivery.startNs);
+    }
+
+    void lookIn(long delayNs) {
+        lookIn(delayNs, true);
+    }
+
+    /** Never blames a validator for this machine's own delay in reading or verifying its answer. */
+    private void lookIn(long delayNs, boolean mayBeBehind) {
+        long dueNs = transport.monotonicNs() + delayNs;
+        delivery.schedule(delayNs, () -> {
+            long nowNs = transport.monotonicNs();
+            if (delivery.isOver()) {
+                return;
+            }
+            if (noticed && receiptDueNs - nowNs > 0) {
+                lookIn(receiptDueNs - nowNs);
+            } else if ((mayBeBehind && nowNs - dueNs > BEHIND_NS)
+                    || delivery.attempts.any(attempt -> attempt.replied)) {
+                lookIn(BEHIND_NS, false);
+            } else {
+                delivery.onLate(nowNs);
+            }
+        });
+    }
+}

@@ -1,0 +1,129 @@
+package gavel.client.policy;
+
+/**
+ * Takes a {@link Delivery} through an {@link Outage}. It asks one validator at a time, ever more seldom, and meanwhile it
+ * is in the client's {@link Backlog}.
+ */
+final class Waiter {
+    /** One try in this many may be to a new validator. A handshake costs as much as five requests. */
+    private static final int TRIES_PER_DIAL = 4;
+
+    final long turn;
+
+    /** When the latest try was, or would have been. */
+    long askedNs;
+
+    private final Delivery delivery;
+    private final Attempts attempts;
+    private final Routes routes;
+    private final Transport transport;
+    private int turnedAway;
+
+    /** Whether another bid's receipt has cut a wait short since one last ran out. Its trouble may be its own. */
+    private boolean woken;
+
+    Waiter(Delivery delivery, Routes routes) {
+        this.delivery = delivery;
+        this.attempts = delivery.attempts;
+        this.routes = routes;
+        this.transport = routes.transport();
+        this.turn = routes.backlog.nextTurn();
+    }
+
+    /** After the close a bid needs many validators' word, and a burst is few requests for its size. */
+    boolean isInOutage() {
+        return !delivery.isBurst()
+                && routes.outage.isOn(transport.monotonicNs())
+                && delivery.deadline.untilCloseNs() > 0;
+    }
+
+    /** Whether a validator that shows life has the entries, or will come to them. */
+    boolean isHeld() {
+        return !attempts.isStranded(transport.monotonicNs());
+    }
+
+    boolean wasTurnedAway() {
+        return turnedAway > 0;
+    }
+
+    void onTurnedAway() {
+        turnedAway++;
+        noteTrouble();
+    }
+
+    /** A bid's first request, its copies and one new connection are all to liars for one client in 50,000. */
+    void noteTrouble() {
+        long ageNs = delivery.ageNs();
+        if (!delivery.isBurst() && !delivery.isOver() && (turnedAway > Delivery.COPIES + 1 || ageNs > troubleNs())) {
+            routes.outage.seen(ageNs, transport.monotonicNs());
+        }
+    }
+
+    void tryOnce() {
+        if (delivery.isOver()) {
+            return;
+        }
+        long nowNs = transport.monotonicNs();
+        // A refusal is quick and earns no blame, so its sender would otherwise be the best choice every time.
+        attempts.tried = attempts.refusers;
+        long holders = attempts.holders();
+        boolean isDialsTurn = delivery.hasAsked() && transport.random().nextInt(TRIES_PER_DIAL) == 0;
+        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections()) && !routes.isServedSlowly();
+        boolean cornered = attempts.isCornered(routes);
+        if (!isHeld()
+                || (holders <= routes.expendable() && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
+            delivery.send(
+                    1,
+                    holders > 0 ? delivery.ageNs() / 2 : 0,
+                    route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
+            delivery.takeAPlace();
+        }
+        askedNs = nowNs;
+        awaitNextTry();
+    }
+
+    void awaitNextTry() {
+        long sinceNs = transport.monotonicNs() - askedNs;
+        long usableNs = delivery.deadline.untilCloseNs() + sinceNs - routes.trustNs();
+        delivery.rest(routes.outage.gapNs(troubleNs(), usableNs, transport.random()) - sinceNs, () -> {
+            woken = false;
+            noteTrouble();
+            delivery.sendOne();
+        });
+        routes.backlog.add(turn, this);
+    }
+
+    /**
+     * Joins another delivery's request, unless that would be in vain.
+     *
+     * @param asWoken whether this takes the place of a {@link #wake}, and so happens once in a wait
+     */
+    void goAlong(Convoy convoy, Errands others, Route route, boolean asWoken) {
+        if (others.equals(delivery.errands)
+                && !(asWoken && woken)
+                && attempts.isStranded(transport.monotonicNs())
+                && !attempts.refusers.has(route.validator)
+                && !attempts.any(attempt -> attempt.route.equals(route))
+                && !delivery.isOver()) {
+            woken |= asWoken;
+            delivery.join(convoy, route);
+            if (isInOutage()) {
+                awaitNextTry();
+            }
+        }
+    }
+
+    /** Another of the client's bids has a receipt. */
+    void wake() {
+        long nowNs = transport.monotonicNs();
+        if (!woken && (attempts.isStranded(nowNs) || (!isInOutage() && nowNs - askedNs > routes.trustNs()))) {
+            woken = true;
+            delivery.sendOne();
+        }
+    }
+
+    /** Longer than a few dead or dishonest validators can hold a bid. */
+    private long troubleNs() {
+        return routes.trustNs() * 3 / 2;
+    }
+}
