@@ -81,6 +81,22 @@ test("a bid that a slow validator holds gets its receipt, though others refuse i
   assert.equal((await meeting(slow, funds, funds, funds).place(bid())).type, "acknowledged");
 });
 
+test("a bid that waits for its turn in an overload is offered only to quicker validators, ever more seldom", async () => {
+  const paths: string[] = [];
+  const client = new Client(market.cluster, (member) => async (...request) => {
+    const deliver = () => pinned(member)(...request);
+    const [, path, , , onNotice] = request;
+    if (paths.push(path) > 1) {
+      return refusing("busy")(deliver);
+    }
+    onNotice?.();
+    return sleep(2_000).then(deliver);
+  });
+  assert.equal((await client.place(bid())).type, "acknowledged");
+  assert.match(paths.at(-1) ?? "", /withinMs=/);
+  assert.ok(paths.length <= 8, paths.join());
+});
+
 test("a bid that a slow validator holds at the close gets its receipt, though a liar says closed", async () => {
   const slow: Turn = (deliver) => sleep(2_000).then(deliver);
   const pending = saying({ type: "pending" });

@@ -21,6 +21,10 @@ const FINAL: Reason[] = [
   "account_suspended",
 ];
 
+/** A calm validator's receipts take less. */
+const LEAST_WITHIN_MS = 150;
+const LONGEST_GAP_MS = 2_000;
+
 /** One entry on its way. */
 export class Parcel {
   settled = false;
@@ -40,12 +44,17 @@ export class Parcel {
 }
 
 /**
- * Takes one request's worth of entries, of one auction and shard, to their fates. Each validator is offered them once at
- * most. When one fails the next is asked at once, and when they are slow, more are asked beside them.
+ * Takes one request's worth of entries, of one auction and shard, to their fates. Each validator takes them once at
+ * most. When one fails the next is asked at once, and when they are slow, more are asked beside them. While one holds the
+ * entries, only a much quicker one may take a copy, so in an overload they wait for their turn in a single queue.
  */
 export class Delivery {
   private readonly unasked: Validator[];
   private readonly flying = new Set<Validator>();
+  private readonly holders = new Set<Validator>();
+  private readonly began = performance.now();
+  /** Whether the latest copy to be answered was turned away, which shows that the wait is the whole cluster's. */
+  private crowded = false;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -62,11 +71,11 @@ export class Delivery {
   }
 
   /** While there is a quorum, any n - q + 1 validators include one that works, so more copies would gain nothing. */
-  private askMore(count: number): void {
+  private askMore(count: number, withinMs?: number): void {
     const open = this.parcels.filter(({ settled, refusal }) => !settled && !refusal);
     const room = this.cluster.members.length - this.cluster.quorum + 1 - this.flying.size;
     for (const validator of open.length > 0 ? this.unasked.splice(0, Math.min(count, room)) : []) {
-      void this.offer(validator, open);
+      void this.offer(validator, open, withinMs);
     }
     // A refusal that is not final waits for every copy that is on its way.
     if (this.flying.size === 0 || this.parcels.every(({ settled }) => settled)) {
@@ -75,24 +84,48 @@ export class Delivery {
     }
   }
 
+  private get ageMs(): number {
+    return performance.now() - this.began;
+  }
+
   private hedgeLater(): void {
-    this.timer = setTimeout(() => {
+    const hedge = () => {
       this.hedgeLater();
       for (const validator of this.flying) {
         this.rota.passOver(validator);
       }
-      this.askMore(2 * this.flying.size);
-    }, this.rota.patienceMs);
+      if (this.holders.size > 0) {
+        this.askMore(this.crowded ? 1 : 2 * this.flying.size, Math.max(LEAST_WITHIN_MS, Math.round(this.ageMs / 2)));
+      } else {
+        this.askMore(2 * this.flying.size);
+      }
+    };
+    const gapMs = this.crowded && this.holders.size > 0 ? Math.min(this.ageMs, LONGEST_GAP_MS) : 0;
+    this.timer = setTimeout(hedge, Math.max(this.rota.patienceMs, gapMs));
   }
 
-  private async offer(validator: Validator, parcels: Parcel[]): Promise<void> {
+  private async offer(validator: Validator, parcels: Parcel[], withinMs?: number): Promise<void> {
     const sent = performance.now();
     const entries = parcels.map(({ entry }) => entry);
     this.flying.add(validator);
     const fates = await validator
-      .sendAll(entries, (at) => !parcels[at]?.settled)
+      .sendAll(entries, {
+        wanted: (at) => !parcels[at]?.settled,
+        onNotice: () => this.holders.add(validator),
+        withinMs,
+      })
       .catch((error) => (error instanceof Unsent ? [] : entries.map(() => UNKNOWN)));
     this.flying.delete(validator);
+    this.holders.delete(validator);
+    this.crowded =
+      withinMs !== undefined &&
+      fates.length > 0 &&
+      fates.every((fate) => fate.type === "refused" && fate.reason === "busy");
+    if (this.crowded) {
+      this.unasked.push(validator);
+      this.askMore(this.flying.size === 0 ? 1 : 0);
+      return;
+    }
     if (fates.some(({ type }) => type === "acknowledged")) {
       this.rota.served(validator, performance.now() - sent);
     } else if (parcels.some(({ settled }) => !settled)) {

@@ -69,17 +69,24 @@ class Connection {
 
   constructor(private readonly open: () => Promise<ClientHttp2Session>) {}
 
-  async request(path: string, body?: Uint8Array, authorization?: string): ReturnType<Transport> {
+  async request(path: string, body?: Uint8Array, authorization?: string, onNotice?: () => void): ReturnType<Transport> {
     const session = await this.live();
     const signal = AbortSignal.timeout(TIMEOUT_MS);
     this.requests++;
     session.ref();
     try {
-      const headers = { ":method": body ? "POST" : "GET", ":path": path, accept: WIRE_TYPE, authorization };
+      const headers = {
+        ":method": body ? "POST" : "GET",
+        ":path": path,
+        accept: WIRE_TYPE,
+        authorization,
+        "gavel-notice": onNotice && "1",
+      };
       const stream = session.request(headers, { signal, endStream: false });
       let status = 0;
       stream.on("response", (reply) => {
         status = reply[":status"] ?? 0;
+        onNotice?.();
       });
       const reply = await content(stream.end(body));
       check(status !== 0, "the connection closed before the reply");

@@ -20,19 +20,23 @@ import {
 import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRow, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
-/** Longer than a validator holds any request. */
+/** Longer than a validator holds any request, but for entries in a long overload. Those keep their places without it. */
 export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
 const NOT_YET = 204;
 const SERVER_ERROR = 500;
 const BUSY = 503;
 
-/** One request to one validator's process in a shard: a POST if it has a body. */
+/**
+ * One request to one validator's process in a shard: a POST if it has a body. Given `onNotice`, it may send the header
+ * `gavel-notice: 1`, and then calls that when the reply's head comes.
+ */
 export type Transport = (
   shard: number,
   path: string,
   body?: Uint8Array,
   authorization?: string,
+  onNotice?: () => void,
 ) => Promise<{ status: number; body: Uint8Array }>;
 
 /** What a transport throws if it is sure that no byte of the request left. */
@@ -46,6 +50,15 @@ export type Fate =
    * that was sent. It can pass, and a copy that was kept is then taken unless the entry is withdrawn.
    */
   | { type: "unknown"; objection?: Reason };
+
+export interface Sending {
+  /** A receipt that is no longer wanted is not checked, and reads unknown. */
+  wanted?: (at: number) => boolean;
+  /** Called when the validator says that it has the entries. */
+  onNotice?: () => void;
+  /** A validator whose receipts now take longer says at once that it is busy. */
+  withinMs?: number | undefined;
+}
 
 /** A validator's word that the request is at fault, so that asking again would not help. */
 export class Rejected extends Error {}
@@ -103,9 +116,10 @@ export class Validator {
     return (await this.sendAll([entry]))[0] as Fate;
   }
 
-  /** The same for entries of one auction and shard. A receipt that is no longer `wanted` is not checked, and reads unknown. */
-  sendAll(entries: Entry[], wanted?: (at: number) => boolean): Promise<Fate[]> {
-    return this.fates(entries, "entries", concatBytes(...entries.map(({ bytes }) => bytes)), wanted);
+  /** The same for entries of one auction and shard. */
+  sendAll(entries: Entry[], sending: Sending = {}): Promise<Fate[]> {
+    const route = sending.withinMs ? `entries?withinMs=${sending.withinMs}` : "entries";
+    return this.fates(entries, route, concatBytes(...entries.map(({ bytes }) => bytes)), sending);
   }
 
   /** Asks for the receipt without sending the entry. After the close it waits up to `waitMs` for the cut. */
@@ -117,10 +131,22 @@ export class Validator {
     return this.fates(entries, `receipts?waitMs=${waitMs}`, hexToBytes(entries.map(({ slot }) => slot).join("")));
   }
 
-  private async fates(entries: Entry[], route: string, body: Uint8Array, wanted = (_at: number) => true) {
+  private async fates(
+    entries: Entry[],
+    route: string,
+    body: Uint8Array,
+    { wanted = () => true, onNotice }: Sending = {},
+  ) {
     const [first] = entries;
     check(first !== undefined, "there is no entry");
-    const reply = await this.ask(Answers, first.shard, `/v1/auctions/${first.auction}/${route}`, body);
+    const reply = await this.ask(
+      Answers,
+      first.shard,
+      `/v1/auctions/${first.auction}/${route}`,
+      body,
+      undefined,
+      onNotice,
+    );
     const verified = new Set<Receipt["next"]>();
     return entries.map((entry, at): Fate => {
       const answer = reply.answers[at];
