@@ -4,18 +4,18 @@ import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.api.Reason;
-import gavel.protocol.api.Answers;
-import java.util.HashSet;
-import java.util.Set;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -80,7 +80,9 @@ class SlowClusterTest extends OnScriptedCluster {
 
         var _ = client.send(entry(2));
         client.runMs(20);
-        assertThat(client.requests).anyMatch(request -> request.validator() <= 2 && request.entries().equals(entry(2)));
+        assertThat(client.requests)
+                .anyMatch(
+                        request -> request.validator() <= 2 && request.entries().equals(entry(2)));
     }
 
     private ManualTransport swamped(int connections) {

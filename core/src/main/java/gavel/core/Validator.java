@@ -235,7 +235,7 @@ public final class Validator {
         }
     }
 
-    /** About how long a batch now takes to get its receipts. For any thread. */
+    /** About how long an entry now takes to get its receipt. For any thread. */
     public long receiptsTakeNs() {
         return self.strain().receiptsTakeNs();
     }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gavel.client.policy.Route.Grade;
 import gavel.protocol.api.Answers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -65,8 +64,7 @@ public final class Delivery {
         this.deadline = new Deadline(transport, errands.closeNs());
         this.lookout = new Lookout(this, routes);
         this.waiter = new Waiter(this, routes);
-        this.place =
-                routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
+        this.place = routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
     }
 
     /** Gives each parcel a fate, within 9 s of the close, or of now if that is later. */
@@ -127,12 +125,13 @@ public final class Delivery {
     void takeAPlace() {
         if (!attempts.any(attempt -> attempt.route.isOpen())) {
             long nowNs = transport.monotonicNs();
-            routes.best(attempts.asked(), route -> route.isOpen() && route.isSilent(nowNs)).ifPresent(route -> {
-                Convoy convoy = new Convoy();
-                // It is in no wave, so nothing waits for its answer.
-                board(convoy, route, 0, false);
-                convoy.submit(errands, route.validator, 0);
-            });
+            routes.best(attempts.asked(), route -> route.isOpen() && route.isSilent(nowNs))
+                    .ifPresent(route -> {
+                        Convoy convoy = new Convoy();
+                        // It is in no wave, so nothing waits for its answer.
+                        board(convoy, route, 0, false);
+                        convoy.submit(errands, route.validator, 0);
+                    });
         }
     }
 
@@ -179,7 +178,8 @@ public final class Delivery {
 
     private void seek() {
         if (!send(1, 0, route -> route.isHeardSince(startNs))) {
-            lookout.lookIn(deadline.grown(lookout.noticed ? routes.wordNs() : routes.pongNs(), lookout.noticed ? 1 : 4));
+            lookout.lookIn(
+                    deadline.grown(lookout.noticed ? routes.wordNs() : routes.pongNs(), lookout.noticed ? 1 : 4));
             routes.seekLife(attempts.asked());
             if (!seeking) {
                 seeking = true;
@@ -328,8 +328,8 @@ public final class Delivery {
 
     /** For when no validator is worth asking. Refusing the same entries again and again would keep them from their work. */
     private void pause(long hintNs) {
-        long waitNs =
-                Math.clamp(deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * Lookout.BEHIND_NS, LONG_NS);
+        long waitNs = Math.clamp(
+                deadline.grown(Math.min(hintNs, deadline.untilCloseNs() / 4), 1), 2 * Lookout.BEHIND_NS, LONG_NS);
         rest(transport.random().nextLong(waitNs / 2, waitNs), () -> {
             if (hintNs > 0) {
                 // Validators are also busy for an account that has no room, which may last.

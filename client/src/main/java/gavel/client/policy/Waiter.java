@@ -71,7 +71,8 @@ final class Waiter {
         boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections()) && !routes.isServedSlowly();
         boolean cornered = attempts.isCornered(routes);
         if (!isHeld()
-                || (holders <= routes.expendable() && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
+                || (holders <= routes.expendable()
+                        && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
             delivery.send(
                     1,
                     holders > 0 ? delivery.ageNs() / 2 : 0,

@@ -1,11 +1,11 @@
 package gavel.client.policy;
 
-import java.util.Optional;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 

@@ -9,6 +9,7 @@ import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Proposer;
 import gavel.core.lane.Replica;
 import gavel.core.lane.Ticker;
+import gavel.core.message.LaneMessage;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Lookups;
 import gavel.core.receipt.Pace;
@@ -24,12 +25,14 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +68,12 @@ public final class Admission {
     private final BooleanSupplier open;
     private final Ticker ticker;
     private final EntryQueue queue;
-    private boolean swamped;
+    private final Abreast abreast;
+
+    /** The requests of the last moment, in case they must be told that they are still in the queue. */
+    private final Queue<ClientRequest> recent = new ArrayDeque<>();
+
+    private long unswampedNs;
 
     public Admission(
             Self self,
@@ -77,6 +85,7 @@ public final class Admission {
             Lookups lookups,
             Supplier<SlotIndex> slots,
             Allotment allotment,
+            Abreast abreast,
             Inheritance inheritance,
             BooleanSupplier open,
             Ticker ticker) {
@@ -93,7 +102,8 @@ public final class Admission {
         this.inheritance = inheritance;
         this.open = open;
         this.ticker = ticker;
-        this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), this::advance);
+        this.abreast = abreast;
+        this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), abreast, this::advance);
     }
 
     /** How many entries wait for a batch. */
@@ -112,16 +122,27 @@ public final class Admission {
     }
 
     public void submit(Entries entries, Sender sender, ClientRequest request) {
+        recent.add(request);
+        take(entries, sender, request, false);
+    }
+
+    /** Takes entries that a peer's lane was too slow for. That peer answers their clients. */
+    public void takeOver(int peer, Entries entries) {
+        // No client's connection has a negative number.
+        take(entries, new Sender(-peer, true), new ClientRequest(entries.count(), -peer, _ -> {}), true);
+    }
+
+    private void take(Entries entries, Sender sender, ClientRequest request, boolean hadTheirTurn) {
+        boolean swamped = queue.isSwamped() && self.host().monotonicNs() - unswampedNs > Timer.RECEIPT_WAIT.ns();
         Bidders bidders = auction.get().bidders();
         Optional<Obstacle> obstacle = obstacle();
-        long nowNs = self.host().monotonicNs();
+        long arrivedNs = self.host().monotonicNs() - sender.waitedNs();
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
             Digest slot = entry.slot(replica.auction(), self.shard(), 0);
 
             Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)));
-            EntryQueue.Arrival arrival =
-                    new EntryQueue.Arrival(entry, entry.leaf(0), slot, source, request.seat(i), nowNs, false);
+            Arrival arrival = new Arrival(entry, entry.leaf(0), slot, source, request.seat(i), arrivedNs, false);
             if (!awaitElsewhere(arrival)) {
                 objection(arrival)
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
@@ -133,21 +154,24 @@ public final class Admission {
                         .or(() -> allotment
                                 .earlyObjection(source.account(), entry, slot)
                                 .flatMap(Obstacle::of))
-                        .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival));
+                        .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival, hadTheirTurn));
             }
         }
         advance();
     }
 
-    /** While the opening is, only withdrawals are taken. */
+    /** While the opening is, bids wait, and if that lasts, new ones are sent elsewhere. */
     public void setSwamped(boolean swamped) {
-        this.swamped = swamped;
+        unswampedNs = queue.isSwamped() ? unswampedNs : self.host().monotonicNs();
+        queue.setSwamped(swamped);
     }
 
     /** Refuses what waits if it cannot go on, and otherwise sees that it does. */
     public void advance() {
         if (!queue.isEmpty()) {
+            // A quorum that is lost may be back in a moment, and then those that wait still have their places.
             obstacle()
+                    .filter(why -> why.reason() != Reason.NO_QUORUM || pace.isStuck())
                     .ifPresent(why -> queue.drain(arrival -> {
                         if (!awaitElsewhere(arrival)) {
                             turnAway(arrival, why);
@@ -158,21 +182,37 @@ public final class Admission {
         if (!queue.isEmpty()) {
             ticker.wake();
         }
+        self.strain().reportQueue(queue.waitedNs());
+        noticeThoseQueued();
+    }
+
+    private void noticeThoseQueued() {
+        if (queue.isEmpty()) {
+            recent.clear();
+        }
+        long nowNs = self.host().monotonicNs();
+        while (!recent.isEmpty() && recent.element().noticeIfQueued(nowNs)) {
+            recent.remove();
+        }
     }
 
     /** Makes this tick's batch, if there is anything to put in one. */
     public Optional<Batch> propose(long wallNs) {
-        List<EntryQueue.Arrival> members = new ArrayList<>();
+        List<Arrival> members = new ArrayList<>();
         Map<Digest, Integer> places = new HashMap<>();
-        List<EntryQueue.Arrival> waiting = new ArrayList<>();
-        int capacity = proposer.capacity();
+        List<Arrival> waiting = new ArrayList<>();
+        long nowNs = self.host().monotonicNs();
+        int capacity = pace.isStalled() ? 0 : proposer.capacity();
 
         while (members.size() < capacity) {
-            Optional<EntryQueue.Arrival> next = queue.poll();
+            Optional<Arrival> next = queue.poll();
             if (next.isEmpty()) {
                 break;
             }
-            EntryQueue.Arrival arrival = next.get();
+            Arrival arrival = next.get();
+            if (!arrival.hasWaited()) {
+                arrival.seat().request().leftTheQueue(nowNs);
+            }
             if (places.containsKey(arrival.leaf())) {
                 waiting.add(arrival);
             } else if (!awaitElsewhere(arrival) && admit(arrival, members.size())) {
@@ -185,18 +225,43 @@ public final class Admission {
         if (!members.isEmpty() && members.size() == capacity) {
             self.host().mark(Mark.FILLED_A_BATCH);
         }
-        Entries entries =
-                Entries.concat(members.stream().map(EntryQueue.Arrival::entry).toList());
-        Optional<Proposer.Proposal> proposal = proposer.next(entries, wallNs);
+        Optional<Proposer.Proposal> proposal = proposer.next(Arrival.entries(members), wallNs);
         proposal.filter(_ -> !members.isEmpty()).ifPresent(it -> {
             self.host().meter().proposed(members.size());
             receipts.expect(it.held(), it.tree(), () -> acknowledged(members, it.held()));
-            for (EntryQueue.Arrival one : waiting) {
+            for (Arrival one : waiting) {
                 int index = Objects.requireNonNull(places.get(one.leaf()));
                 await(new LeafIndex.Location(it.held(), index, self.host().monotonicNs()), one);
             }
         });
+        passOnWhatIsLeftBehind();
+        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped());
         return proposal.map(Proposer.Proposal::batch);
+    }
+
+    private void passOnWhatIsLeftBehind() {
+        if (queue.waitedNs() <= Timer.QUEUE_LEAD.ns()) {
+            return;
+        }
+        abreast.helper().ifPresent(helper -> {
+            List<Arrival> passed = queue.removeBy(abreast.earliestNs());
+            if (!passed.isEmpty()) {
+                self.host().mark(Mark.PASSED_ENTRIES_ON);
+                self.send(helper, new LaneMessage.Passed(replica.auction(), Arrival.entries(passed)));
+                long untilNs = self.host().monotonicNs() + Timer.BATCH_WAIT.ns();
+                self.repeat(Timer.LOOKUP_LOOK.duration(), () -> lookFor(passed, untilNs));
+            }
+        });
+    }
+
+    /** Says whether to look again. The helper may yet propose them, so none of them can be refused. */
+    private boolean lookFor(List<Arrival> passed, long untilNs) {
+        passed.removeIf(this::awaitElsewhere);
+        if (open.getAsBoolean() && untilNs - self.host().monotonicNs() > 0) {
+            return !passed.isEmpty();
+        }
+        passed.forEach(arrival -> arrival.seat().pending());
+        return false;
     }
 
     /** Empty if the auction takes entries under this key. */
@@ -210,7 +275,7 @@ public final class Admission {
     }
 
     /** What can be held against an entry before any arithmetic is spent on it. */
-    private Optional<Reason> objection(EntryQueue.Arrival arrival) {
+    private Optional<Reason> objection(Arrival arrival) {
         Entries entry = arrival.entry();
         if (entry.lot(0) >= auction.get().listing().lots().size()) {
             return Optional.of(Reason.UNKNOWN_LOT);
@@ -229,7 +294,7 @@ public final class Admission {
     }
 
     /** These entries have their receipts, so a lookup of their slots can find them before the batch is firm. */
-    private void acknowledged(List<EntryQueue.Arrival> members, Held batch) {
+    private void acknowledged(List<Arrival> members, Held batch) {
         for (int i = 0; i < members.size(); i++) {
             slots.get().place(members.get(i).slot(), batch.header(), i);
         }
@@ -243,14 +308,13 @@ public final class Admission {
             // Nobody votes there, so what this process has inherited is all that can ever count.
             return Obstacle.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
         }
-        Pace.State state = pace.state();
-        if (state == Pace.State.CUT_OFF) {
+        if (pace.state() == Pace.State.CUT_OFF) {
             return Obstacle.of(Reason.NO_QUORUM);
         }
         if (self.store().isStalled()) {
             return Obstacle.busy(Busy.DISK_STALLED);
         }
-        if (state == Pace.State.STALLED) {
+        if (pace.isStuck()) {
             return Obstacle.busy(Busy.LANE_STALLED);
         }
         return proposer.roomLeft() <= 0 ? Obstacle.of(Reason.NO_ROOM) : Optional.empty();
@@ -265,7 +329,7 @@ public final class Admission {
         return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
     }
 
-    private void turnAway(EntryQueue.Arrival arrival, Obstacle obstacle) {
+    private void turnAway(Arrival arrival, Obstacle obstacle) {
         if (obstacle.cause() != null) {
             self.host().meter().busy(obstacle.cause(), 1);
         }
@@ -273,7 +337,7 @@ public final class Admission {
     }
 
     /** Only the cut can say that an entry is too late, since another lane may have a copy. */
-    private void turnAway(EntryQueue.Arrival arrival, Reason reason) {
+    private void turnAway(Arrival arrival, Reason reason) {
         if (reason == Reason.CLOSED) {
             lookups.askOfTheCut(arrival.slot(), arrival.seat());
         } else {
@@ -281,14 +345,14 @@ public final class Admission {
         }
     }
 
-    private boolean admit(EntryQueue.Arrival arrival, int index) {
+    private boolean admit(Arrival arrival, int index) {
         Optional<Reason> refusal = allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index);
         refusal.ifPresent(arrival.seat()::refuse);
         return refusal.isEmpty();
     }
 
     /** Waits for the receipt of a batch that has these very bytes. An entry does that once, unless it is sure to come. */
-    private boolean awaitElsewhere(EntryQueue.Arrival arrival) {
+    private boolean awaitElsewhere(Arrival arrival) {
         Optional<LeafIndex.Location> copy = replica.leaves()
                 .find(arrival.leaf())
                 .filter(found -> !arrival.hasWaited() || !open.getAsBoolean() || replica.isDependable(found.batch()));
@@ -296,7 +360,7 @@ public final class Admission {
         return copy.isPresent();
     }
 
-    private void await(LeafIndex.Location place, EntryQueue.Arrival arrival) {
+    private void await(LeafIndex.Location place, Arrival arrival) {
         receipts.await(place, arrival.seat(), miss -> {
             switch (miss) {
                 case OVERDUE -> proposeCopy(arrival);
@@ -306,20 +370,22 @@ public final class Admission {
         });
     }
 
-    private void proposeCopy(EntryQueue.Arrival first) {
+    private void proposeCopy(Arrival first) {
         if (first.hasWaited() || objection(first).isPresent() || obstacle().isPresent()) {
             first.seat().pending();
             return;
         }
         self.host().mark(Mark.PROPOSED_A_COPY);
-        queue.add(new EntryQueue.Arrival(
-                first.entry(),
-                first.leaf(),
-                first.slot(),
-                first.source(),
-                first.seat(),
-                self.host().monotonicNs(),
-                true));
+        queue.add(
+                new Arrival(
+                        first.entry(),
+                        first.leaf(),
+                        first.slot(),
+                        first.source(),
+                        first.seat(),
+                        self.host().monotonicNs(),
+                        true),
+                true);
         ticker.wake();
     }
 }

@@ -6,81 +6,98 @@ import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
-import gavel.core.receipt.ClientRequest;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Scrutiny;
 import gavel.wire.Digest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Clients' entries on their way to a batch. They wait for the check of their signatures and proofs, and then for a tick.
- * Both waits are fair between senders, and past capacity entries are refused by how long they have waited.
+ * Past capacity they wait for the check as long as it takes, {@link OldestFirst} and {@link Abreast} of the other lanes. One
+ * that was refused would lose its place, and come back to cost as much again.
  */
 final class EntryQueue {
-    /**
-     * One entry.
-     *
-     * @param hasWaited whether it has already waited in vain for a receipt from another lane
-     */
-    record Arrival(
-            Entries entry,
-            Digest leaf,
-            Digest slot,
-            Suspects.Source source,
-            ClientRequest.Seat seat,
-            long arrivedNs,
-            boolean hasWaited) {}
-
     record Verdict(Arrival arrival, Optional<Reason> flaw) {}
 
     private final Host host;
     private final Scrutiny scrutiny;
     private final Suspects suspects;
     private final Runnable onChecked;
-    private final RoundRobin<Suspects.Source, Arrival> unchecked = new RoundRobin<>();
+    private final Abreast abreast;
+    private final OldestFirst unchecked = new OldestFirst();
     private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>();
+
+    /** Those that came while the opening was swamped. They need no shares, so they pass the bids. */
+    private final RoundRobin<Suspects.Source, Arrival> withdrawals = new RoundRobin<>();
+
+    /** Where the queue's head was when each of the checked entries left it, the oldest first. */
+    private final Queue<Long> checkedHeadsNs = new ArrayDeque<>();
+
+    private boolean swamped;
     private int jobs;
+
+    /** Or when the queue was last empty, and so needed no tick. */
     private long tickedNs;
 
     /** @param onChecked runs after each job */
-    EntryQueue(Self self, Digest auction, Suspects suspects, Runnable onChecked) {
+    EntryQueue(Self self, Digest auction, Suspects suspects, Abreast abreast, Runnable onChecked) {
         this.host = self.host();
         this.scrutiny = new Scrutiny(self.cluster().key(), auction, self.shard());
         this.suspects = suspects;
+        this.abreast = abreast;
         this.onChecked = onChecked;
         this.tickedNs = host.monotonicNs();
     }
 
-    void add(Arrival arrival) {
+    /** @param hadItsTurn whether it has already waited for its turn, here or in another validator's queue */
+    void add(Arrival arrival, boolean hadItsTurn) {
         int capacity = host.threshold(Threshold.WAITING);
-        if (unchecked.size() >= 2 * capacity
-                || (unchecked.size() >= capacity && !unchecked.isBelowItsPart(arrival.source(), capacity))) {
+        tickedNs = isEmpty() ? host.monotonicNs() : tickedNs;
+        if (toCheck() >= 2 * capacity
+                || (toCheck() >= capacity && !unchecked.isBelowItsPart(arrival.source(), capacity))) {
             host.mark(Mark.FILLED_A_QUEUE);
             refuse(arrival, Busy.CHECK_QUEUE);
+        } else if (swamped && arrival.entry().isWithdrawal(0)) {
+            withdrawals.add(arrival.source(), arrival);
+        } else if (hadItsTurn) {
+            unchecked.addAside(arrival);
         } else {
-            unchecked.add(arrival.source(), arrival);
+            unchecked.add(arrival);
         }
+    }
+
+    /** While the opening is, only new withdrawals are checked. */
+    void setSwamped(boolean swamped) {
+        this.swamped = swamped;
+    }
+
+    boolean isSwamped() {
+        return swamped;
     }
 
     /** A job has a fixed cost of many entries, so a second one starts only when it is full. */
     void checkBetweenTicks() {
-        while (unchecked.size() >= (jobs == 0 ? fewestInAJob() : host.threshold(Threshold.CHECK_JOB))
+        while (toCheck() >= (jobs == 0 ? fewestInAJob() : host.threshold(Threshold.CHECK_JOB))
                 && jobs < Math.max(1, host.workers() - 1)
                 && isShortOf(1)) {
+            long headNs = uncheckedHeadNs();
             List<Arrival> arrivals = take(host.threshold(Threshold.CHECK_JOB));
+            if (arrivals.isEmpty()) {
+                return;
+            }
             jobs++;
             host.work(Host.Priority.URGENT, () -> judge(arrivals), verdicts -> {
                 jobs--;
-                sort(verdicts);
+                sort(verdicts, headNs);
                 onChecked.run();
             });
         }
@@ -92,48 +109,58 @@ final class EntryQueue {
      */
     void checkForTick() {
         tickedNs = host.monotonicNs();
-        if (!unchecked.isEmpty() && isShortOf(2)) {
-            sort(judge(take(fewestInAJob())));
+        long headNs = uncheckedHeadNs();
+        List<Arrival> arrivals = toCheck() > 0 && isShortOf(2) ? take(fewestInAJob()) : List.of();
+        if (!arrivals.isEmpty()) {
+            sort(judge(arrivals), headNs);
         }
     }
 
+    /** How long the oldest entry that holds up others has waited. */
+    long waitedNs() {
+        return host.monotonicNs() - (checkedHeadsNs.isEmpty() ? uncheckedHeadNs() : checkedHeadsNs.element());
+    }
+
+    /** Takes out a request's worth of those whose turn is no later than that. */
+    List<Arrival> removeBy(long untilNs) {
+        List<Arrival> removed = new ArrayList<>();
+        while (removed.size() < Limits.ENTRIES && host.monotonicNs() - waitedNs() - untilNs < 0) {
+            Optional<Arrival> next = poll().or(() -> unchecked.poll(untilNs));
+            if (next.isEmpty()) {
+                break;
+            }
+            removed.add(next.get());
+        }
+        return removed;
+    }
+
     int size() {
-        return unchecked.size() + checked.size();
+        return toCheck() + checked.size();
     }
 
     boolean isEmpty() {
-        return unchecked.isEmpty() && checked.isEmpty();
+        return size() == 0;
     }
 
-    /** A tick refuses what has waited too long. This does so when there is none, as while a sync does not end. */
+    /** Sends clients elsewhere when no tick comes, as while a sync does not end. */
     void expireWithoutTicks() {
         if (!isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
-            Predicate<Arrival> isLate = arrival -> waitedNs(arrival) > Timer.BATCH_WAIT.ns();
-            Stream.concat(checked.removeWhile(isLate).stream(), unchecked.removeWhile(isLate).stream())
-                    .forEach(arrival -> refuse(arrival, Busy.BATCH_WAIT));
+            drain(arrival -> refuse(arrival, Busy.BATCH_WAIT));
         }
     }
 
     /** The next entry whose signature and proof are good. */
     Optional<Arrival> poll() {
-        while (!checked.isEmpty()) {
-            Arrival next = checked.remove();
-            if (waitedNs(next) <= Timer.BATCH_WAIT.ns()) {
-                return Optional.of(next);
-            }
-            refuse(next, Busy.BATCH_WAIT);
-        }
-        return Optional.empty();
+        checkedHeadsNs.poll();
+        return checked.isEmpty() ? Optional.empty() : Optional.of(checked.remove());
     }
 
     /** Takes out all that waits, except what a job has now. */
     void drain(Consumer<Arrival> each) {
-        while (!checked.isEmpty()) {
-            each.accept(checked.remove());
-        }
-        while (!unchecked.isEmpty()) {
-            each.accept(unchecked.remove());
-        }
+        checkedHeadsNs.clear();
+        checked.drain(each);
+        withdrawals.drain(each);
+        unchecked.drain(each);
     }
 
     /** Checking is the dear part, so it stays only a little ahead of the batches. */
@@ -150,8 +177,19 @@ final class EntryQueue {
         arrival.seat().refuse(Reason.BUSY);
     }
 
-    private long waitedNs(Arrival arrival) {
-        return host.monotonicNs() - arrival.arrivedNs();
+    private int toCheck() {
+        return unchecked.size() + withdrawals.size();
+    }
+
+    private long uncheckedHeadNs() {
+        return unchecked.headNs().orElseGet(host::monotonicNs);
+    }
+
+    private Optional<Arrival> nextToCheck(long untilNs) {
+        if (!withdrawals.isEmpty()) {
+            return Optional.of(withdrawals.remove());
+        }
+        return swamped ? Optional.empty() : unchecked.poll(untilNs);
     }
 
     private int fewestInAJob() {
@@ -160,11 +198,13 @@ final class EntryQueue {
 
     private List<Arrival> take(int most) {
         List<Arrival> arrivals = new ArrayList<>();
-        while (arrivals.size() < most && !unchecked.isEmpty()) {
-            Arrival next = unchecked.remove();
-            if (waitedNs(next) > Timer.CHECK_WAIT.ns()) {
-                refuse(next, Busy.CHECK_WAIT);
-            } else if (suspects.includes(next.source()) && !suspects.takeCheck()) {
+        long untilNs = abreast.latestNs();
+        while (arrivals.size() < most) {
+            Arrival next = nextToCheck(untilNs).orElse(null);
+            if (next == null) {
+                break;
+            }
+            if (suspects.includes(next.source()) && !suspects.takeCheck()) {
                 refuse(next, Busy.SUSPECT);
             } else {
                 arrivals.add(next);
@@ -174,15 +214,14 @@ final class EntryQueue {
     }
 
     private List<Verdict> judge(List<Arrival> arrivals) {
-        List<Scrutiny.Finding> findings =
-                scrutiny.of(Entries.concat(arrivals.stream().map(Arrival::entry).toList()));
+        List<Scrutiny.Finding> findings = scrutiny.of(Arrival.entries(arrivals));
         return IntStream.range(0, arrivals.size())
                 .mapToObj(i -> new Verdict(arrivals.get(i), findings.get(i).flaw()))
                 .toList();
     }
 
     /** The good entries count for their senders last, so that a few forgeries among them make nobody suspect even briefly. */
-    private void sort(List<Verdict> verdicts) {
+    private void sort(List<Verdict> verdicts, long headNs) {
         Map<Digest, Suspects.Source> good = new LinkedHashMap<>();
         for (Verdict verdict : verdicts) {
             Arrival arrival = verdict.arrival();
@@ -191,6 +230,7 @@ final class EntryQueue {
                 arrival.seat().refuse(verdict.flaw().get());
             } else {
                 checked.add(arrival.source(), arrival);
+                checkedHeadsNs.add(headNs);
                 good.putIfAbsent(arrival.leaf(), arrival.source());
             }
         }

@@ -1,19 +1,18 @@
 package gavel.core.admission;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /** A queue that serves its senders in turn, one item each, so that a burst waits behind nobody but its own. */
 public final class RoundRobin<K, T> {
     private record Line<K, T>(K sender, Queue<T> items) {}
 
     private final Map<K, Line<K, T>> lines = new HashMap<>();
-    private final Queue<Line<K, T>> turns = new ArrayDeque<>();
+    private final Deque<Line<K, T>> turns = new ArrayDeque<>();
     private int size;
 
     public void add(K sender, T item) {
@@ -27,12 +26,24 @@ public final class RoundRobin<K, T> {
         size++;
     }
 
+    /** What {@link #remove} would give. */
+    public T element() {
+        return turns.element().items().element();
+    }
+
     /** It must not be empty. */
     public T remove() {
+        return remove(false);
+    }
+
+    /** @param keepsItsTurn whether that sender's next item, if it has one, comes next */
+    public T remove(boolean keepsItsTurn) {
         Line<K, T> line = turns.remove();
         T item = line.items().remove();
         if (line.items().isEmpty()) {
             lines.remove(line.sender());
+        } else if (keepsItsTurn) {
+            turns.addFirst(line);
         } else {
             turns.add(line);
         }
@@ -40,18 +51,10 @@ public final class RoundRobin<K, T> {
         return item;
     }
 
-    /** Takes out each sender's first items, for as long as they meet the condition. */
-    public List<T> removeWhile(Predicate<T> condition) {
-        List<T> removed = new ArrayList<>();
-        for (Line<K, T> line : turns) {
-            while (!line.items().isEmpty() && condition.test(line.items().element())) {
-                removed.add(line.items().remove());
-            }
+    void drain(Consumer<T> each) {
+        while (!isEmpty()) {
+            each.accept(remove());
         }
-        turns.removeIf(line -> line.items().isEmpty());
-        lines.values().removeIf(line -> line.items().isEmpty());
-        size -= removed.size();
-        return removed;
     }
 
     public int size() {
@@ -62,9 +65,7 @@ public final class RoundRobin<K, T> {
         return size == 0;
     }
 
-    /** Whether this sender has less waiting than its equal part of {@code capacity}. */
-    public boolean isBelowItsPart(K sender, int capacity) {
-        Line<K, T> line = lines.get(sender);
-        return line == null || (long) line.items().size() * lines.size() < capacity;
+    int senders() {
+        return lines.size();
     }
 }

@@ -1,5 +1,6 @@
 package gavel.core.bidding;
 
+import gavel.core.admission.Abreast;
 import gavel.core.admission.Admission;
 import gavel.core.admission.Allotment;
 import gavel.core.admission.Book;
@@ -41,6 +42,7 @@ import gavel.core.repair.StalledBatches;
 import gavel.core.repair.Tips;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
@@ -89,6 +91,7 @@ public final class Lanes {
     private final LateIndex lateIndex;
     private final StalledBatches stalled;
     private final Lookups lookups;
+    private final Abreast abreast;
     private @Nullable OwnLane owner;
     private boolean ended;
     private int rounds;
@@ -151,6 +154,7 @@ public final class Lanes {
                 stalled);
         this.barrier = new BookBarrier(self, replica, checker, bookkeeper::holdsAhead);
         this.lookups = new Lookups(self, replica, slots, barrier, receipts, checker);
+        this.abreast = new Abreast(self, replica.auction());
         this.deposits = new Deposits(self, bidders, replica, lock.guard(counter), allotment, barrier);
     }
 
@@ -197,6 +201,18 @@ public final class Lanes {
 
     /** Only for a process that has finished recovery. */
     public void submit(Entries entries, Sender sender, Consumer<Answers> reply) {
+        Optional<Consumer<Answers>> taken =
+                open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
+        if (taken.isEmpty()) {
+            self.host().meter().busy(Busy.LATE_QUEUE, entries.count());
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
+            return;
+        }
+        ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
+        admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
+    }
+
+    private Admission admission() {
         if (owner == null) {
             Proposer proposer = new Proposer(self, replica);
             owner = new OwnLane(
@@ -211,20 +227,13 @@ public final class Lanes {
                             lookups,
                             slots,
                             allotment,
+                            abreast,
                             inheritance,
                             open,
                             ticks.ticker()));
             ticks.proposeIn(owner);
         }
-        Optional<Consumer<Answers>> taken =
-                open.getAsBoolean() ? Optional.of(reply) : lookups.holdEntries(entries.count(), sender, reply);
-        if (taken.isEmpty()) {
-            self.host().meter().busy(Busy.LATE_QUEUE, entries.count());
-            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
-            return;
-        }
-        ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
-        owner.admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
+        return owner.admission();
     }
 
     /** Only a question after the close may wait for the cut. Until then anyone could fill the room. */
@@ -259,6 +268,17 @@ public final class Lanes {
             case LaneMessage.AskTips ask -> barrier.onAsk(sender, ask.question());
             case LaneMessage.TipsAre tips -> barrier.onTips(sender, tips);
             case LaneMessage.Vouch vouch -> vouchers.onVouch(sender, vouch);
+            case LaneMessage.Queued queued -> {
+                abreast.onQueued(sender, queued);
+                if (owner != null) {
+                    owner.admission().advance();
+                }
+            }
+            case LaneMessage.Passed passed -> {
+                if (self.active() && open.getAsBoolean() && passed.entries().count() <= Limits.ENTRIES) {
+                    admission().takeOver(sender, passed.entries());
+                }
+            }
             case LaneMessage.Fetch _ -> throw new IllegalArgumentException("the store answers a fetch");
         }
     }

@@ -8,9 +8,7 @@ public enum Busy {
     PORT_QUEUE,
     /** Too many entries wait for their check. */
     CHECK_QUEUE,
-    /** It has waited too long for its check. */
-    CHECK_WAIT,
-    /** It has waited too long for a batch. */
+    /** No tick has come for too long. */
     BATCH_WAIT,
     /** Its sender's entries were mostly forged, and the checks for such senders are used up. */
     SUSPECT,

@@ -8,6 +8,7 @@ public final class Strain {
     private final Liveness liveness;
     private long unackedNs;
     private volatile long receiptsTakeNs;
+    private volatile long queuedNs;
 
     Strain(Cluster cluster, Liveness liveness) {
         this.cluster = cluster;
@@ -24,9 +25,14 @@ public final class Strain {
         this.receiptsTakeNs = receiptsTakeNs;
     }
 
-    /** About how long a batch of its own lane now waits for its receipts. For any thread. */
+    /** How long the head of the lane's queue has waited. */
+    public void reportQueue(long waitedNs) {
+        queuedNs = waitedNs;
+    }
+
+    /** About how long an entry now waits for a place in its own lane, and then for its receipt. For any thread. */
     public long receiptsTakeNs() {
-        return receiptsTakeNs;
+        return queuedNs + receiptsTakeNs;
     }
 
     /**

@@ -43,12 +43,9 @@ public enum Timer {
 
     // Admission
 
-    /** An entry's wait for its check. After this a client would rather be refused as {@code busy}. */
-    CHECK_WAIT(ofSeconds(1)),
-    /**
-     * Its whole wait for a batch. Past capacity each entry is checked just as its time runs out, so with one limit for
-     * both, all checks would be in vain.
-     */
+    /** A lane takes no entry that came so long after the front of the shard's queues, and passes on those that came twice as long before it. */
+    QUEUE_LEAD(ofMillis(200)),
+    /** With no tick for so long, the queue is refused as {@code busy}. An entry that was passed on has as long to show in a lane. */
     BATCH_WAIT(ofSeconds(2)),
     /** Between checks for all the senders whose entries were mostly checked in vain. */
     SUSPECT_CHECK(ofMillis(2)),

@@ -36,6 +36,7 @@ public final class Allowances {
             case LaneMessage.AskVotes ask -> ask.batches().size() * ShardLimits.SIGNATURE_COST;
             case LaneMessage.AskAcks ask -> ask.batches().size() * ShardLimits.SIGNATURE_COST;
             case LaneMessage.AskCertificates ask -> ask.batches().size();
+            case LaneMessage.Passed passed -> passed.entries().count() * ShardLimits.SIGNATURE_COST;
             case LaneMessage.Have have -> have.heights().size();
             case LaneMessage.TipsAre tips -> tips.heights().size();
             case LaneMessage.Vouch vouch -> vouch.heights().size();
@@ -45,7 +46,11 @@ public final class Allowances {
             case CloseMessage.AskBacks ask -> ask.statements().size() * ShardLimits.MESSAGE_COST;
             case CloseMessage.Backs _ -> ShardLimits.SIGNATURE_COST;
             case CloseMessage.Attested attested -> cost(attested.proof().cut());
-            case LaneMessage.AskTips _, LaneMessage.Fetch _, LaneMessage.Batches _, CloseMessage.AttestCut _ -> 0;
+            case LaneMessage.AskTips _,
+                    LaneMessage.Queued _,
+                    LaneMessage.Fetch _,
+                    LaneMessage.Batches _,
+                    CloseMessage.AttestCut _ -> 0;
         };
     }
 

@@ -1,5 +1,6 @@
 package gavel.core.message;
 
+import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchId;
@@ -73,6 +74,18 @@ public sealed interface LaneMessage extends BiddingMessage {
      */
     @Tag(23)
     record Certified(Digest auction, CertificateBundle bundle, boolean claimed) implements LaneMessage {}
+
+    /**
+     * How long the oldest entry that awaits the sender's lane has waited.
+     *
+     * @param halted whether that lane takes no bids for now
+     */
+    @Tag(44)
+    record Queued(Digest auction, long waitedNs, boolean halted) implements LaneMessage {}
+
+    /** Clients' entries that the sender's lane is too slow for. The receiver judges them as if a client had sent them. */
+    @Tag(45)
+    record Passed(Digest auction, Entries entries) implements LaneMessage {}
 
     /** Asks for the batch with this number and digest, and for those below it down to number {@code lowest}. */
     @Tag(24)

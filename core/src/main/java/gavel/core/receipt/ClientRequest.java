@@ -40,7 +40,9 @@ public final class ClientRequest {
     private Runnable notice = () -> {};
     private int notices;
     private long arrivedNs;
+    private long heldSinceNs;
     private boolean hasEntries;
+    private boolean inABatch;
 
     public ClientRequest(int count, long connection, Consumer<Answers> reply) {
         this.connection = connection;
@@ -55,7 +57,8 @@ public final class ClientRequest {
     }
 
     public ClientRequest noticing(long nowNs, Sender sender) {
-        arrivedNs = nowNs;
+        arrivedNs = nowNs - sender.waitedNs();
+        heldSinceNs = nowNs;
         hasEntries = true;
         notice = sender.notice();
         return this;
@@ -63,6 +66,7 @@ public final class ClientRequest {
 
     /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
     void waitsForAcks(long nowNs) {
+        inABatch = true;
         if (notices < NOTICES_AT_MS.length
                 && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
             notices++;
@@ -70,9 +74,29 @@ public final class ClientRequest {
         }
     }
 
+    /**
+     * One that is in no batch when its first further notice is due will need them all, so they share a packet.
+     *
+     * @return false if it is too early to tell
+     */
+    public boolean noticeIfQueued(long nowNs) {
+        if (nowNs - arrivedNs < Timer.FIRST_NOTICE.ns()) {
+            return false;
+        }
+        for (; unanswered > 0 && !inABatch && notices < NOTICES_AT_MS.length; notices++) {
+            notice.run();
+        }
+        return true;
+    }
+
+    /** The wait for a place in a batch does not count against the wait for a receipt. */
+    public void leftTheQueue(long nowNs) {
+        heldSinceNs = nowNs;
+    }
+
     /** 0 for a question about slots, which says itself how long it will wait. */
     long entriesHeldNs(long nowNs) {
-        return hasEntries ? nowNs - arrivedNs : 0;
+        return hasEntries ? nowNs - heldSinceNs : 0;
     }
 
     long connection() {

@@ -31,7 +31,7 @@ public final class Pace {
     public enum State {
         /** The lane takes entries. */
         FLOWING,
-        /** New entries are refused as {@code busy}. Those in a batch wait on, since they would wait for it anywhere. */
+        /** New entries wait in the queue. Those in a batch wait on, since they would wait for it anywhere. */
         STALLED,
         /** New entries are refused as {@code no_quorum}, and those in a batch are told to ask elsewhere. */
         CUT_OFF
@@ -169,13 +169,18 @@ public final class Pace {
      * takes makes the wait longer, until every entry has been copied into other lanes. So it may not with over a batch out,
      * and past a second only while this process keeps up and a batch alone was slow too.
      */
-    private boolean isStalled() {
+    public boolean isStalled() {
         long ageNs = oldestAgeNs();
         long nowNs = self.host().monotonicNs();
         boolean keepsUp = nowNs - lookedNs < Timer.PAUSE.ns() && nowNs - resumedNs > ageNs;
         long longestNs = Math.max(Timer.STALL_IF_SLOW.ns(), keepsUp ? 2 * aloneTookNs : 0);
         return ageNs >= Math.clamp(2 * tookNs.value(), Timer.STALL.ns(), longestNs)
                 || (ageNs >= Timer.STALL.ns() && entriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
+    }
+
+    /** Whether it has been stalled for so long that clients had better try another lane. */
+    public boolean isStuck() {
+        return oldestAgeNs() >= Timer.RECEIPT_WAIT.ns();
     }
 
     private long oldestAgeNs() {

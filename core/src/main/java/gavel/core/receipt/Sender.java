@@ -5,10 +5,11 @@ package gavel.core.receipt;
  *
  * @param connection the same for all of one connection's requests, and for no other's
  * @param known whether the connection has proved an account, or has had a receipt
- * @param notice tells the client that its entries are in a batch that has left, so that a copy would gain nothing
+ * @param notice tells the client that its entries wait with everyone's, so that a copy would gain nothing
+ * @param waitedNs since the request reached the port
  */
-public record Sender(long connection, boolean known, Runnable notice) {
+public record Sender(long connection, boolean known, Runnable notice, long waitedNs) {
     public Sender(long connection, boolean known) {
-        this(connection, known, () -> {});
+        this(connection, known, () -> {}, 0);
     }
 }

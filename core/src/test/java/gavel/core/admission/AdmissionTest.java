@@ -111,13 +111,12 @@ class AdmissionTest {
     }
 
     @Test
-    void aLaneWithoutVotesSendsNewClientsElsewhereAndInTheEndItsOwn() {
+    void aLaneWithoutVotesSendsItsClientsElsewhereInTheEnd() {
         Reply reply = bench.submit(bid(1));
-        bench.run(1_500);
+        bench.run(5_000);
+        assertThat(reply.words()).containsExactly("pending");
         assertThat(bench.submit(bid(1)).words()).containsExactly("busy");
         assertThat(bench.host.busy).isEqualTo(Map.of(Busy.LANE_STALLED, 1));
-        bench.run(3_500);
-        assertThat(reply.words()).containsExactly("pending");
     }
 
     @Test

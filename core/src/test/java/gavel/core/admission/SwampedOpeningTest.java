@@ -6,6 +6,7 @@ import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Bench;
+import gavel.core.bidding.Reply;
 import gavel.core.lane.ShardLimits;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,8 @@ class SwampedOpeningTest {
                 ShardLimits.entriesPerOwner(behind.self) - 500_000 - ShardLimits.unsharedPerOwner(behind.self) + 1_000;
         behind.lanes.setShared(Map.of(1, shared));
 
+        assertThat(ChangesTest.send(behind, bidOn(3, 1, 1))).isEmpty();
+        behind.runWithPeers(5_000);
         assertThat(ChangesTest.send(behind, all(bidOn(2, 1, 1), withdrawal(1, 2))))
                 .containsExactly("busy", "receipt");
     }
@@ -29,9 +32,11 @@ class SwampedOpeningTest {
     void bidsWaitUntilTheSharesHaveCaughtUpAndWithdrawalsDoNot() {
         assertThat(ChangesTest.send(bench, bidOn(1, 1, 1))).containsExactly("receipt");
         bench.lanes.setShared(Map.of(1, -ShardLimits.openableInTimePerOwner(bench.self)));
-        assertThat(ChangesTest.send(bench, all(bidOn(2, 1, 1), withdrawal(1, 2))))
-                .containsExactly("busy", "receipt");
+        Reply waiting = bench.send(1, bidOn(2, 1, 1));
+        assertThat(ChangesTest.send(bench, withdrawal(1, 2))).containsExactly("receipt");
+        assertThat(waiting.words()).isEmpty();
         bench.lanes.setShared(Map.of());
-        assertThat(ChangesTest.send(bench, bidOn(2, 1, 1))).containsExactly("receipt");
+        bench.runWithPeers(300);
+        assertThat(waiting.words()).containsExactly("receipt");
     }
 }

@@ -252,7 +252,7 @@ public final class Bench {
     /** A client sends these, and no time passes. */
     public Reply send(long connection, Entries entries) {
         Reply reply = new Reply();
-        lanes.submit(entries, new Sender(connection, true, () -> reply.notices++), reply.answers::add);
+        lanes.submit(entries, new Sender(connection, true, () -> reply.notices++, 0), reply.answers::add);
         return reply;
     }
 

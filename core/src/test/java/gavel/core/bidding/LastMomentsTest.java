@@ -60,11 +60,7 @@ class LastMomentsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a validator does not know a bid's age, so one that it has turned away has lost its place to other clients",
-            withExceptions = AssertionError.class)
-    void aBidThatWasTurnedAwayGoesAheadOfAnotherClientsLaterOne() {
+    void aBidThatMetAStallGoesAheadOfAnotherClientsLaterOne() {
         Entries opener = bid(1);
         Entries old = bid(2);
         Entries later = bid(3);

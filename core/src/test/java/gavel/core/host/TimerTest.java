@@ -8,7 +8,6 @@ import static gavel.core.host.Timer.BATCH_WAIT;
 import static gavel.core.host.Timer.BOOK_ASK_AGAIN;
 import static gavel.core.host.Timer.BOOK_PERIOD;
 import static gavel.core.host.Timer.BOOK_WAIT;
-import static gavel.core.host.Timer.CHECK_WAIT;
 import static gavel.core.host.Timer.CLOSE_ALARM;
 import static gavel.core.host.Timer.COMBINATION_FETCH;
 import static gavel.core.host.Timer.COMPARE_TIPS;
@@ -120,8 +119,8 @@ class TimerTest {
     }
 
     @Test
-    void aCheckedEntryHasTimeLeftForItsBatchAndItsReceipt() {
-        assertRising(CHECK_WAIT.ms() + SLOWEST_TICK_MS, BATCH_WAIT.ms(), RECEIPT_WAIT.ms() - STALL_IF_SLOW.ms());
+    void aSlowTickSendsNoClientElsewhere() {
+        assertRising(SLOWEST_TICK_MS, BATCH_WAIT.ms(), RECEIPT_WAIT.ms() - STALL_IF_SLOW.ms());
     }
 
     /** {@code Lookups} dates the batches that it finds back by the longer wait, so that they count as old. */

@@ -75,16 +75,16 @@ class TimelyReceiptsTest {
 
         bench.host.standStillMs(150);
         bench.run(20);
-        assertThat(bench.send(1, bid(0)).words()).containsExactly("busy");
+        assertThatItProposesNoMore();
     }
 
     /** Its peers get through two batches in the time that it makes three, so each that it adds makes the wait longer. */
     @Test
-    void aLaneWhoseReceiptsComeEverLaterTurnsBidsAway() {
+    void aLaneWhoseReceiptsComeEverLaterHoldsBidsBack() {
         List<Reply> replies = bidEvery200Ms(batch -> 400 + 100 * batch);
 
         assertThat(replies.subList(0, 5)).allMatch(reply -> reply.words().equals(List.of("receipt")));
-        assertThat(replies.subList(5, 20)).anyMatch(reply -> reply.words().equals(List.of("busy")));
+        assertThat(bench.ownEntries().count()).isLessThan(replies.size());
     }
 
     /** @param delayMs by the batch's index, how long the peers take beyond those 200 ms */
@@ -122,8 +122,14 @@ class TimelyReceiptsTest {
         bench.ack(first, 40, 2, 3, 4);
         assertThat(bench.ownEntries().count()).isGreaterThan(Threshold.FULL_BATCH.standard());
 
-        Reply reply = bench.send(2, bid(0));
-        assertThat(reply.words()).containsExactly("busy");
+        assertThatItProposesNoMore();
+    }
+
+    private void assertThatItProposesNoMore() {
+        int proposed = bench.ownEntries().count();
+        bench.send(2, bid(0));
+        bench.run(2 * TICK_MS);
+        assertThat(bench.ownEntries().count()).isEqualTo(proposed);
     }
 
     @Test
@@ -222,7 +228,7 @@ class TimelyReceiptsTest {
         bench.lanes.receipts(
                 entries.stream().map(Batches::slot).toList(),
                 Duration.ZERO,
-                new Sender(connection, true, () -> {}),
+                new Sender(connection, true),
                 reply.answers::add);
         return reply;
     }

@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.host.Busy;
+import gavel.core.host.Threshold;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.node.net.FairQueue;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 
 /** Takes entries, and says what became of them. */
 final class BidRoutes {
-    /** Entries on their way to the core's thread, and as many slots. Past it, those who have sent most are refused. */
+    /** Slots on their way to the core's thread. Past it, those who have sent most are refused. */
     private static final int MOST_QUEUED = 8_192;
 
     /** There may be only one turn in a tick, and it must take in a tick's requests on a machine that is short of time. */
@@ -42,7 +43,8 @@ final class BidRoutes {
     BidRoutes(Backend backend, Access access, BidMetrics metrics) {
         this.backend = backend;
         this.metrics = metrics;
-        this.entryQueue = backend.queueForCore(ENTRIES_TURN, MOST_QUEUED);
+        this.entryQueue =
+                backend.queueForCore(ENTRIES_TURN, Threshold.WAITING.standard()).inHelpingsOf(Limits.ENTRIES);
         this.lookupQueue = backend.queueForCore(LOOKUPS_TURN, MOST_QUEUED);
         this.fates = new FateRoute(backend, access);
     }
@@ -50,7 +52,6 @@ final class BidRoutes {
     /** The hot path: one copy, one check of form, and one hop to the core and back. */
     void submit(Request request) {
         Digest auction = request.auction();
-        Sender sender = sender(request);
         Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
@@ -64,7 +65,8 @@ final class BidRoutes {
             } else if (entryQueue.offer(
                     request.caller(),
                     entries.count(),
-                    () -> backend.validator().submit(auction, entries, sender, reply))) {
+                    () -> backend.validator()
+                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs), reply))) {
                 request.incoming().notice();
             } else {
                 metrics.busy(Busy.PORT_QUEUE, entries.count());
@@ -78,7 +80,7 @@ final class BidRoutes {
         Duration wait = Duration.ofMillis(request.waitMs());
         slots(request, slots -> {
             requireAny(slots.size());
-            Runnable ask = () -> backend.validator().receipts(auction, slots, wait, sender(request), request::reply);
+            Runnable ask = () -> backend.validator().receipts(auction, slots, wait, sender(request, 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -100,10 +102,13 @@ final class BidRoutes {
         return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
-    private static Sender sender(Request request) {
+    private static Sender sender(Request request, long waitedNs) {
         Incoming incoming = request.incoming();
         return new Sender(
-                request.caller().id(), !request.caller().isUnknown(), () -> incoming.execute(incoming::notice));
+                request.caller().id(),
+                !request.caller().isUnknown(),
+                () -> incoming.execute(incoming::notice),
+                waitedNs);
     }
 
     private void answer(Request request, Entries entries, Answers answers, long arrivedNs) {

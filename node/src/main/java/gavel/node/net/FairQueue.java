@@ -24,6 +24,8 @@ public final class FairQueue {
     private final RoundRobin<Object, Task> tasks = new RoundRobin<>();
     private final Map<Object, Long> weightBySender = new HashMap<>();
 
+    private long helping;
+    private long helped;
     private long weight;
     private int turns;
     private long busySinceNs;
@@ -39,6 +41,12 @@ public final class FairQueue {
         this.mostTurns = mostTurns;
         this.turnNs = turn.toNanos();
         this.mostWeight = mostWeight;
+    }
+
+    /** A sender keeps its turn for so much weight, and so loses nothing by sending it in small tasks. */
+    public synchronized FairQueue inHelpingsOf(long weightInATurn) {
+        helping = weightInATurn;
+        return this;
     }
 
     /** Returns false if the task is refused. */
@@ -91,9 +99,11 @@ public final class FairQueue {
         if (tasks.isEmpty()) {
             return null;
         }
-        Task task = tasks.remove();
+        helped += tasks.element().weight();
+        Task task = tasks.remove(helped < helping);
         weight -= task.weight();
         weightBySender.computeIfPresent(task.sender(), (_, own) -> own > task.weight() ? own - task.weight() : null);
+        helped = helped < helping && weightBySender.containsKey(task.sender()) ? helped : 0;
         return task;
     }
 

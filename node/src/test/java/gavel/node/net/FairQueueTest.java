@@ -27,6 +27,14 @@ class FairQueueTest {
     }
 
     @Test
+    void aSenderKeepsItsTurnForOneHelping() {
+        queue.inHelpingsOf(2);
+        List.of("a", "b", "c", "a", "a", "c").forEach(this::offer);
+        runAll();
+        assertThat(served).containsExactly("a", "a", "b", "c", "c", "a");
+    }
+
+    @Test
     void theThreadsOtherWorkWaitsForOneTurn() {
         IntStream.range(0, MOST).forEach(this::offer);
         thread.add(() -> served.add("vote"));

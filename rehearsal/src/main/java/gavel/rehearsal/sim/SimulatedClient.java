@@ -243,7 +243,7 @@ final class SimulatedClient implements Transport, Errands {
                         connection.door,
                         new Entries(entries),
                         withinNs,
-                        new Sender(connectionId, true, notice),
+                        new Sender(connectionId, true, notice, 0),
                         answers -> reply.accept(() -> {
                             answered.set(true);
                             listener.onAnswers(answers);

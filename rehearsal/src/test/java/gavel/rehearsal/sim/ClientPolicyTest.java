@@ -147,7 +147,8 @@ class ClientPolicyTest {
     /** The ports can take a third of the bids. */
     @Test
     @ExpectedToFail(
-            value = "in an overload, older bids miss the close while later ones count",
+            value =
+                    "a validator does not know how long a request lay unread, so a slow port loses bids to a quicker one",
             withExceptions = AssertionError.class)
     void anOverloadCostsOnlyTheLatestBids() {
         Rush rush = new Rush(1);

@@ -312,7 +312,10 @@ final class Rush implements SimulatedClient.Front {
             };
             notice.run();
             validator.submit(
-                    sale.id(), entries, new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}), reply);
+                    sale.id(),
+                    entries,
+                    new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0),
+                    reply);
         }
     }
 
