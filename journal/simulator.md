@@ -229,3 +229,13 @@ After both fixes, 3,865 days passed, and so did 1,500 chosen for being 2 of 3 or
 (split acks asked for again too late). e23403df fixed all four, and 7,711 further days passed on it. It then broke `ShardCostsTest`, through
 blocks that are fetched while their push is on the way (fixed by ca5da4ba and def4d9a1), and `sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage` failed, which was not diagnosed.
 All three commits were reverted, and came back in 3.0.0 once [that was understood](bug-false-refusals-use-up-an-outage.md).
+
+## Scripted days for the planted bugs
+
+Each planted bug used to have a list of seeds that had caught it. Some needed one day in several hundred, so any change of timing made the test search, and it went from 185 to 575 s.
+Most bugs now have a scene: a small, calm cluster with a script, such as "three vote for a liar's batch, one loses its disk, and nobody may fetch it". The invariants are
+the simulator's own, the symptom is the same, and the same day must pass without the bug. No seed is kept. All of them took under two minutes on four cores, and three quarters were caught on
+their first day. The slowest needed ten.
+
+The price is that the test no longer shows that *random* days reach those windows. "A deposit for an overridden bid" also changed the bid's status, which
+another invariant noticed first, so it now leaves that alone. "An unlock before the whole cut is combined" needs slow shares, since a calm day has them all before the log has the unlock.

@@ -1,5 +1,6 @@
 package gavel.rehearsal.lies;
 
+import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Tdh2;
 import gavel.protocol.bid.Content;
@@ -21,6 +22,13 @@ public record HandSealer(Sealer sealer, Bidder bidder, RandomGenerator random) {
         byte[] noise = new byte[Content.SIZE];
         random.nextBytes(noise);
         return seal(header(bid), noise);
+    }
+
+    /** With a valid proof, and an amount whose last zero is missing. */
+    public Entries withoutZeros(Entries bid, long cents) {
+        byte[] plaintext = new Content(cents, 0).encode();
+        plaintext[Content.SIZE - 1] = 1;
+        return seal(header(bid), plaintext);
     }
 
     /** With a ciphertext that was sealed for something else. */
@@ -49,11 +57,15 @@ public record HandSealer(Sealer sealer, Bidder bidder, RandomGenerator random) {
     }
 
     private Entries seal(byte[] bytes, byte[] plaintext) {
-        Tdh2.Labeller labeller = (_, u, body) -> {
-            ByteBuffer.wrap(bytes).put(Entries.U_AT, u.bytes()).put(Entries.BODY_AT, body);
+        Tdh2.Masker masker = (_, u, k) -> {
+            int startOfU = ByteBuffer.wrap(bytes).put(Entries.U_AT, u.bytes()).getInt(Entries.U_AT);
+            return new Entries(bytes).bidKey(sealer.auction(), 0, k).mask(startOfU, plaintext);
+        };
+        Tdh2.Labeller labeller = (_, _, body) -> {
+            ByteBuffer.wrap(bytes).put(Entries.BODY_AT, body);
             return Labels.bid(new Entries(bytes).slot(sealer.auction(), bidder.shard(), 0));
         };
-        Ciphertext sealed = Tdh2.seal(sealer.cluster().key(), List.of(plaintext), labeller, random)
+        Ciphertext sealed = Tdh2.seal(sealer.cluster().key(), List.of(Scalar.random(random)), masker, labeller, random)
                 .getFirst();
         ByteBuffer.wrap(bytes).put(Entries.PROOF_AT, sealed.proof().bytes());
         return sign(bytes);

@@ -154,6 +154,11 @@ final class Bidding implements SimulatedClient.Front {
                         fates.stream().allMatch(CompletableFuture::isDone), () -> "a client left a bid with no fate"));
     }
 
+    /** Sends one bid now, and only to this door. */
+    void send(Bid bid, Machine door) {
+        start(linking.asSent(List.of(bid)), door, List.of(door));
+    }
+
     private void start(List<Bid> burst, Machine door, List<Machine> doors) {
         burst.forEach(auction::sent);
         submit(burst, door);

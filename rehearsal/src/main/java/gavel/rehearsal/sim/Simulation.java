@@ -26,6 +26,7 @@ import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -233,7 +234,8 @@ public final class Simulation {
         Trader trader = market.newcomer();
         exchange.enrol(List.of(trader));
         require(agenda.nowNs(), () -> shortfall(healed));
-        Sale sale = market.plainSale("afterwards", agenda.nowNs() + PROMISED_NS / 2, trader, CALM_BIDS);
+        Sale sale = market.plainSale(
+                "afterwards", agenda.nowNs() + PROMISED_NS / 2, Collections.nCopies(CALM_BIDS, trader));
         agenda.tell(() -> sale + " closes at " + sale.closesAtNs() / 1e9);
         exchange.list(agenda.nowNs(), sale);
         List<Machine> doors = healed.stream()

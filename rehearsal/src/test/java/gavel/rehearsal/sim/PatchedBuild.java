@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -67,13 +69,12 @@ final class PatchedBuild extends URLClassLoader {
         return new PatchedBuild(urls.toArray(URL[]::new));
     }
 
-    /** The verdict of the patched build on one day. */
-    String simulate(long seed) {
+    /** What the patched build breaks on one day of this scene, or with no scene on a random day. */
+    Optional<String> play(Optional<Scene> scene, long seed) {
         try {
-            Object report = loadClass(Simulation.class.getName())
-                    .getMethod("run", long.class)
-                    .invoke(null, seed);
-            return (String) report.getClass().getMethod("verdict").invoke(report);
+            Method play = loadClass(PlantedBug.class.getName()).getDeclaredMethod("play", Optional.class, long.class);
+            play.setAccessible(true);
+            return ((Optional<?>) play.invoke(null, scene.map(Scene::name), seed)).map(String.class::cast);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("the patched simulator did not run", e);
         }

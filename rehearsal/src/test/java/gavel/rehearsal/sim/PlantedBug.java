@@ -11,6 +11,7 @@ import static gavel.rehearsal.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
 import static gavel.rehearsal.sim.check.Invariant.MESSAGES_STAY_SMALL;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.NOTHING_THROWS;
+import static gavel.rehearsal.sim.check.Invariant.NO_MASK_SERVES_TWICE;
 import static gavel.rehearsal.sim.check.Invariant.ONE_CERTIFICATE_PER_PLACE;
 import static gavel.rehearsal.sim.check.Invariant.ONE_LOG;
 import static gavel.rehearsal.sim.check.Invariant.ONLY_THE_CUT_OPENS;
@@ -26,7 +27,9 @@ import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
 
 import gavel.rehearsal.sim.PatchedBuild.Patch;
+import gavel.rehearsal.sim.check.Violation;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,10 +38,10 @@ import java.util.stream.Stream;
  * A mistake that the design warns of, as a change to the real source.
  *
  * @param symptom what the verdict must match: the invariant that the mistake breaks
- * @param days what the description of a day must contain, for it to be worth trying
- * @param likelySeeds tried first. They only save time, since a change to the core may move the catch to another day
+ * @param scene the script that leads to it. With none, random days reach it often enough
+ * @param days what the description of a random day must contain, for it to be worth trying
  */
-record PlantedBug(String name, String symptom, String days, List<Integer> likelySeeds, List<Patch> patches) {
+record PlantedBug(String name, String symptom, Optional<Scene> scene, String days, List<Patch> patches) {
     private static final String LOST_OR_FORKED =
             "(" + RECEIPTS_ARE_REVEALED + "|" + ONE_CERTIFICATE_PER_PLACE + "|" + CERTIFIED_STAYS_STORED + ")";
 
@@ -54,7 +57,7 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
     private static final String LINK_MISJUDGED = "(" + ALL_OPEN_OR_NONE + "|" + RESULTS_MATCH_THE_MODEL + ")";
 
     static final List<PlantedBug> ALL = List.of(
-            bug("a receipt after one round", RECEIPTS_ARE_REVEALED, 4)
+            bug("a receipt after one round", RECEIPTS_ARE_REVEALED)
                     .in(
                             "core.lane.Voter",
                             "batches.add(next.get().id());",
@@ -71,13 +74,13 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
-            bug("a vote before fsync", LOST_OR_FORKED, 51, 24, 33, 52, 54, 83)
-                    .on("POWER_CUT")
+            bug("a vote before fsync", LOST_OR_FORKED)
+                    .on(Scene.POWER_CUT)
                     .in(
                             "core.bidding.Ticks",
                             "self.store().afterSync(() -> onSynced(number, startNs));",
                             "self.host().after(Duration.ZERO, () -> send(number)); self.store().afterSync(() -> {});"),
-            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME, 3)
+            bug("a vote after the seal", REVEALED_WAS_CERTIFIED_IN_TIME)
                     .in("core.bidding.Ticks", "if (replica.isCut() && self.active()) {", """
                             if (!replica.isCut() && self.active() && voter.decide(self.host().wallNs())) {
                                 self.broadcast(new LaneMessage.Tick(
@@ -86,17 +89,17 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             if (replica.isCut() && self.active()) {"""),
             bug(
                             "a vote after the seal, once the clock is set back",
-                            "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")",
-                            16)
-                    .on("SET_BACK")
+                            "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + LATE_ACKS_FOLLOW_THE_CUT + ")")
+                    .on(Scene.SEAL_SET_BACK)
                     .in("core.close.Closing", "self.active() && !sealed &&", "self.active() &&"),
-            bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT, 3, 4)
+            bug("an ack after the seal", LATE_ACKS_FOLLOW_THE_CUT)
                     .in("core.bidding.Ticks", "if (replica.isCut() && self.active()) {", "if (self.active()) {")
                     .in(
                             "core.bidding.Ticks",
                             "voter.decideAfterCut()",
                             "(replica.isCut() ? voter.decideAfterCut() : voter.decide(self.host().wallNs()) ? voter.sign() : Voter.Decision.NOTHING)"),
-            bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME, 2, 3)
+            bug("votes added up across forks", REVEALED_WAS_CERTIFIED_IN_TIME)
+                    .on(Scene.FORKED_LANES)
                     .in("core.lane.VoteCollector", "for (BatchId batch : batches.ids()) {", """
                             var rivals = new ArrayList<>(batches.ids());
                             byBatch.keySet().stream()
@@ -104,43 +107,36 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                     .sorted(Comparator.comparing(BatchId::toString))
                                     .forEach(rivals::add);
                             for (BatchId batch : rivals) {"""),
-            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE, 46)
-                    .on("fork")
+            bug("a vote for a rival fork", ONE_CERTIFICATE_PER_PLACE)
+                    .on(Scene.FORKED_LANES)
                     .in(
                             "core.lane.Lane",
                             "rivals.size() == 1 ? loose(rivals.getFirst().batch())",
                             "!rivals.isEmpty() ? loose(rivals.getLast().batch())")
                     .in("core.lane.Lane", "|| loose.containsKey(number) ||", "|| loose(batch).isPresent() ||")
                     .in("core.lane.Lane", "return !promises.containsKey(number) || promised(batch);", "return true;"),
-            bug(
-                            "a vote over a gap",
-                            "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + ONE_CERTIFICATE_PER_PLACE + ")",
-                            54,
-                            16,
-                            32)
-                    .on("fork")
+            bug("a vote over a gap", "(" + REVEALED_WAS_CERTIFIED_IN_TIME + "|" + ONE_CERTIFICATE_PER_PLACE + ")")
+                    .on(Scene.FORKED_LANES)
                     .in(
                             "core.lane.Voter",
                             "if (next.isEmpty() || !follows(lane, next.get(), below) || replica.spares().hasRivalOf(next.get().id())) { break;",
                             "if (next.isEmpty()) { continue;"),
             bug(
                             "an aim acked with no certificate as early",
-                            REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote",
-                            2,
-                            3)
+                            REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote")
                     .in("core.lane.Voter", ".map(batch.header()::aimFor)", ".map(_ -> batch.header().aimNs())")
                     .in("core.lane.Voter", "|| !lane.backs(claim)", ""),
-            bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS, 4, 1, 6)
+            bug("an aim acked before the clock", STAMPS_FOLLOW_HONEST_CLOCKS)
                     .in("core.lane.Voter", "aimNs < wallNs && aimNs <=", "aimNs < closeNs && aimNs <="),
-            bug("a vote clock that follows the latest vote", STAMPS_FOLLOW_HONEST_CLOCKS, 8)
+            bug("a vote clock that follows the latest vote", STAMPS_FOLLOW_HONEST_CLOCKS)
                     .in(
                             "core.lane.VoteCollector",
                             "Certificate.stampNs(cluster, timesNs)",
                             "Math.min(java.util.Arrays.stream(timesNs).max().orElse(0), Long.MAX_VALUE / 2)"),
-            bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME, 6, 4, 19)
+            bug("a vote clock that stays behind an ack", RANKS_FOLLOW_TIME)
                     .in("core.lane.Voter", "Math.max(floorNs, replica.ackedNs())", "0"),
-            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME, 845, 217, 23)
-                    .on("clocks set back")
+            bug("no catch-up of the vote clock", RANKS_FOLLOW_TIME)
+                    .on(Scene.CLOCK_SET_BACK)
                     .in(
                             "core.repair.Inheritance",
                             "memories.values().forEach(memory -> replica.absorb(memory.certificates()));",
@@ -153,25 +149,26 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.VoteCollector",
                             "public boolean hasNews() {",
                             "public void setFloor(long timeNs) { latest.clear(); floorNs = timeNs; } public boolean hasNews() {"),
-            bug("a record that nobody checks", REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote", 46)
-                    .on("fork")
+            bug("a record that nobody checks", REVEALED_WAS_CERTIFIED_IN_TIME + ": .* before any honest vote")
+                    .on(Scene.FORKED_LANES)
                     .in(
                             "core.lane.Voter",
                             "lane.backs(record) && record.stampNs()",
                             "record.number() <= lane.height() && record.stampNs()"),
-            bug("a report of tips alone", RECEIPTS_ARE_REVEALED, 1, 3)
+            bug("a report of tips alone", RECEIPTS_ARE_REVEALED)
                     .in("core.repair.Tips", "replica.claims()", "List.of()"),
-            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED, 7, 39, 5)
+            bug("a claim dropped on an uncertified record", RECEIPTS_ARE_REVEALED)
+                    .on(Scene.UNCERTIFIED_RECORD)
                     .in(
                             "core.lane.Voter",
                             "replica.claim(claim);",
                             "if (!of(lane).records.reaches(claim)) { replica.claim(claim); }"),
-            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED, 16)
+            bug("a claim dropped on a later record", RECEIPTS_ARE_REVEALED)
                     .in(
                             "core.lane.Lane",
                             "claims.removeIf(recorded::reaches);",
                             "claims.removeIf(claim -> claim.number() <= recorded.height());"),
-            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch", 3)
+            bug("a batch firm once the next is certified", NOTHING_THROWS + ": .* leaves out a firm batch")
                     .in(
                             "core.lane.Lane",
                             "cut == null ? recorded.height() :",
@@ -180,8 +177,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.lane.Lane",
                             "stampNs = recorded.of(number).orElseThrow().stampNs()",
                             "stampNs = recorded.of(number).map(Stamp::stampNs).orElseGet(() -> tip().orElseThrow().stampNs())"),
-            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED, 124, 119, 17)
-                    .on("false_cuts")
+            bug("a cut from one report too few", RECEIPTS_ARE_REVEALED)
+                    .on(Scene.IGNORANT_CUT)
                     .in(
                             "core.close.CutMaker",
                             "reports.size() >= self.cluster().quorum()",
@@ -190,14 +187,14 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.close.CutMaker",
                             ".toList(), self.cluster().quorum())",
                             ".toList(), self.cluster().quorum() - 1)"),
-            bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED, 3, 99)
+            bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED)
                     .on("false_cuts")
                     .in("protocol.close.Cut", "&& points.get(above).stampNs() <= point.stampNs()", ""),
-            bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME, 3, 22)
+            bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),
-            bug("votes and acks that name no other boot", LOST_OR_FORKED, 2269)
-                    .on("fork.*amnesia")
+            bug("votes and acks that name no other boot", LOST_OR_FORKED)
+                    .on(Scene.STALE_VOTE)
                     .in(
                             "core.lane.Voter",
                             "self.votes(statements, timeNs).sequencedValues().iterator()",
@@ -208,123 +205,167 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                                 return gavel.protocol.quorum.Boots.none(self.cluster().size()).with(self.validator(), self.boots().of(self.validator()));
                             }
                             private Progress of(Lane lane) {"""),
-            bug("no catch-up", LOST_OR_FORKED, 16, 19)
-                    .on("amnesia")
+            bug("no catch-up", LOST_OR_FORKED)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in("core.Validator", "run.inherit(ofAuction);", ""),
-            bug("no catch-up of votes in flight", VOTE_FORGOTTEN, 301, 356, 452, 567, 602, 634, 78)
-                    .on("fork.*amnesia")
+            bug("no catch-up of votes in flight", VOTE_FORGOTTEN)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in(
                             "core.repair.Inheritance",
                             "memories.forEach((peer, memory) -> inherit(peer, memory.promises()).forEach(this::oweInFlight));",
                             ""),
-            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN, 1416)
-                    .on("fork.*amnesia")
+            bug("a catch-up of one header above the tip", VOTE_FORGOTTEN)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in(
                             "core.repair.Inheritance",
                             "lane -> lane.promises().stream())",
                             "lane -> lane.promises().stream().filter(it -> it.batch().number() == lane.height() + 1))"),
-            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED, 59, 16, 567)
-                    .on("fork.*amnesia")
+            bug("no catch-up of claims", RECEIPTS_ARE_REVEALED)
+                    .on(Scene.FORGOTTEN_CLAIMS)
                     .in("core.repair.Inheritance", "memory.claims().forEach(this::inherit)", "{}"),
-            bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS, 1101, 1983)
-                    .on("false_claims.*amnesia")
+            bug("a vote clock taken on a peer's word", STAMPS_FOLLOW_HONEST_CLOCKS)
+                    .on(Scene.FALSE_MEMORIES)
                     .in("core.repair.Inheritance", "Math.min(memory.ackedNs(), latestAimNs)", "memory.ackedNs()"),
-            bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN, 602)
-                    .on("fork.*amnesia")
+            bug("a catch-up that ends with a memory's first part", VOTE_FORGOTTEN)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in("core.Validator", "if (told < self.cluster().size()) {", "if (false) {"),
-            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL, 22)
+            bug("a memory of all owners' lanes in one message", MESSAGES_STAY_SMALL)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in("core.repair.Inheritance", "if (left < 0) {", "if (false) {"),
-            bug("all certificates in one message", MESSAGES_STAY_SMALL, 22)
+            bug("all certificates in one message", MESSAGES_STAY_SMALL)
+                    .on(Scene.FALSE_MEMORIES)
                     .in(
                             "core.repair.CertificateServer",
                             "Gatherers.windowFixed(most())",
                             "Gatherers.windowFixed(9999)"),
-            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED, 521)
-                    .on("fork.*amnesia")
+            bug("a disk refilled with certified batches only", CERTIFIED_STAYS_STORED)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in("core.AuctionRun", "&& lanes.inheritance().holdsVotesInFlight()", ""),
-            bug("one lost disk too many", LOST_OR_FORKED, 567)
-                    .on("fork.*amnesia")
+            bug("one lost disk too many", LOST_OR_FORKED)
+                    .on(Scene.FORGOTTEN_VOTES)
                     .in(
                             "rehearsal.sim.Fleet",
                             "plot.lies().size() >= size.tolerated()",
                             "plot.lies().size() > size.tolerated()")
                     .in("rehearsal.sim.Nemesis", "amnesia = size.tolerated() >", "amnesia = size.tolerated() >="),
-            bug("a claim on batch 0", NOTHING_THROWS, 2909, 4094)
-                    .on("false_claims.*amnesia")
+            bug("a claim on batch 0", NOTHING_THROWS)
+                    .on(Scene.FALSE_MEMORIES)
                     .in("protocol.lane.Claim", "number < 1", "false"),
-            bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS, 75, 102)
-                    .on("false_claims")
+            bug("a record of an empty batch", LANES_GROW_ONLY_BY_BIDS)
+                    .on(Scene.FALSE_MEMORIES)
                     .in("core.lane.Proposer", "it.header().count() == 0", "false"),
-            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME, 22)
+            bug("a wait on a liar's lane that never ends", RECEIPTS_COME_IN_TIME)
                     .on("liars \\{")
                     .in("core.receipt.Receipts", "nowNs - wait.arrivedNs >= patienceNs", "false"),
-            bug("no lock in the log", ONE_LOG, 53)
+            bug("no lock in the log", ONE_LOG)
+                    .on(Scene.LONE_COMMIT)
                     .in("core.log.Agreement", "if (proofs.lock().isPresent()) {", "if (false) {")
                     .in("core.log.Agreement", "&& proofs.lock().isEmpty()", "")
                     .in(
                             "core.log.Agreement",
                             "|| proofs.lock().filter(lock -> !lock.header().equals(header)).isPresent()",
                             ""),
-            bug("a share before the close entry", SEALED_UNTIL_THE_CLOSE_ENTRY, 1, 3)
+            bug("a share before the close entry", SEALED_UNTIL_THE_CLOSE_ENTRY)
+                    .on(Scene.ROUGH_MARKET)
                     .in("core.opening.Gate", "&& auction.unlock().isPresent()", "")
                     .in("core.opening.Releaser", "!parts.turns().hurried() ||", "!parts.gate().mayRelease() ||")
                     .in("core.opening.Releaser", "auction.unlock().isEmpty()", "false"),
-            bug(
-                            "a release before its maker's clock",
-                            SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock",
-                            347)
-                    .on("SKEW")
+            bug("a release before its maker's clock", SEALED_UNTIL_THE_CLOSE_ENTRY + ": .* before its maker's clock")
+                    .on(Scene.SLOW_CLOCK)
                     .in("core.opening.Gate", "&& self.host().wallNs() >= auction.listing().closeNs()", ""),
-            bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE, 2, 16)
+            bug("an unlock before the whole cut is combined", ALL_OPEN_OR_NONE)
+                    .on(Scene.SLOW_SHARES)
                     .in("core.opening.Unlocker", "parts.chunks().allHeld()", "auction.cut(self.shard()).isPresent()"),
-            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of", 41)
+            bug("a share for another auction's bid", ONLY_THE_CUT_OPENS + ": .* a share of bid .* under a blind of")
+                    .on(Scene.ROUGH_MARKET)
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
-            bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT, 1, 3)
+            bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
             bug(
                             "a link to a place that no receipt names",
-                            "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")",
-                            1,
-                            3)
+                            "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")")
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
-            bug("a link that counts to another key's bid", LINK_MISJUDGED, 6)
+            bug("a link that counts to another key's bid", LINK_MISJUDGED)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
-            bug("a badly signed link that counts", LINK_MISJUDGED, 44)
+            bug("a badly signed link that counts", LINK_MISJUDGED)
+                    .on(Scene.FORGED_LINK)
                     .in("protocol.opening.HeadTable", "&& checked.wellSigned().get(index)", ""),
-            bug("the link that came first decides", MISLED, 26, 31)
+            bug("the link that came first decides", MISLED)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.opening.HeadTable", "rival == NONE || rows.isBefore(row, rival)", "rival == NONE"),
-            bug("a link that is lost if it comes before its target", MISLED, 13)
+            bug("a link that is lost if it comes before its target", MISLED)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
-            bug("a hold that misses heads", ALL_OPEN_OR_NONE, 1, 3)
+            bug("a hold that misses heads", ALL_OPEN_OR_NONE)
+                    .on(Scene.ROUGH_MARKET)
                     .in("core.opening.Attempt", "parts.heads().needless(state.id)", "new Places(new byte[] {-1, -1})")
                     .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
-            bug("one voucher too few", FORGERY_COUNTS, 9, 44)
-                    .on("together")
+            bug("a key that does not cover its header", NO_MASK_SERVES_TWICE)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.BidKey", "sha.update(entry, at, Entries.BODY_AT);", ""),
+            bug("a proof's nonce that is only random", NO_MASK_SERVES_TWICE)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("crypto.tdh2.Tdh2", ".add(nonceOffset(secret, body))", ""),
+            bug("a body that opens without its zeros", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.Content", "&& plaintext.w3() == 0", ""),
+            bug("a link outside the signature", LINK_MISJUDGED + "|" + FORGERY_COUNTS)
+                    .on(Scene.ROUGH_MARKET)
+                    .in(
+                            "protocol.bid.Entries",
+                            "of.signature() - of.proof());",
+                            "of.signature() - of.proof() - Link.SIZE);"),
+            bug("a slot that gets a second link", NO_MASK_SERVES_TWICE)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.Prepared", "if (!linkIsFixed) {", "if (true) {"),
+            bug("a link between a readable bid and a write-only one", LINKS_LEAD_INTO_THE_CUT)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.Linker", "bid.writeOnly", "false"),
+            bug("an unopenable head that passes on its link", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
+                    .in(
+                            "protocol.opening.Unwinding",
+                            "put(row, head.content()) &&",
+                            "(put(row, head.content()) | true) &&"),
+            bug("a member that is taken for a head", MISLED)
+                    .on(Scene.ROUGH_BOOKS)
+                    .in("protocol.opening.HeadTable", "forbid(row); rows.setFrom", "rows.setFrom"),
+            bug("a link that counts to a member", MISLED)
+                    .on(Scene.ROUGH_BOOKS)
+                    .in("protocol.opening.HeadTable", "&& !inSets.get(target)", ""),
+            bug("keys made from the combination before a bar", MISLED)
+                    .on(Scene.RECOMBINED)
+                    .in("core.opening.Unblinder", "ready.locked().equals(state.stage()) &&", ""),
+            bug("one voucher too few", FORGERY_COUNTS)
+                    .on(Scene.FALSE_VOUCHERS)
                     .in(
                             "core.lane.Vouchers",
                             "sorted.length - self.cluster().overlap()",
                             "sorted.length - Math.max(1, self.cluster().overlap() - 1)"),
-            bug("a word past a bad signature", FORGERY_COUNTS, 81)
-                    .on("WORTH_VOUCHING")
+            bug("a word past a bad signature", FORGERY_COUNTS)
+                    .on(Scene.FALSE_VOUCHERS)
                     .in("core.lane.Vouchers", "&& checked.allWellSigned()", ""),
-            bug("one witness too few", MISLED, 53, 119)
-                    .on("false_amounts")
+            bug("one witness too few", MISLED)
+                    .on(Scene.FALSE_WITNESSES)
                     .in("core.opening.AmountsVerifier", "self.cluster().overlap()", "self.cluster().overlap() - 1"),
-            bug("a witness counted twice", MISLED, 53, 303, 354)
-                    .on("false_amounts")
+            bug("a witness counted twice", MISLED)
+                    .on(Scene.FALSE_WITNESSES)
                     .in(
                             "protocol.opening.Endorsement",
                             "named.size() >= needed",
                             "endorsed.endorsements.size() >= needed"),
-            bug("a late ack for a batch past the cut", LATE_ACKS_FOLLOW_THE_CUT, 2, 1)
+            bug("a late ack for a batch past the cut", LATE_ACKS_FOLLOW_THE_CUT)
                     .in(
                             "core.lane.Voter",
                             "ackedAfterCut.add(lane.id())) {",
                             "ackedAfterCut.add(lane.id())) { lane.candidate(lane.goal() + 1).ifPresent(batch -> addAck(batch, new Claim(lane.id(), batch.number(), closeNs - 1)));"),
-            bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT, 1, 6, 7)
+            bug("acks with the report of a boot that found the seal", LATE_ACKS_FOLLOW_THE_CUT)
                     .on("POWER_CUT")
                     .in("core.close.Closing", "if (wasOpen) {", "if (true) {"),
-            bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out", 17)
+            bug("an ack with the report, for a batch above it", LATE_ACKS_FOLLOW_THE_CUT + ": .*left it out")
                     .in(
                             "core.close.Closing",
                             "reported = lanes.tips().report();",
@@ -334,12 +375,12 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.close.Closing",
                             "private boolean wasOpen;",
                             "private boolean wasOpen; private Cut atSeal;"),
-            bug("a late ack for another stamp", LATE_ACKS_FOLLOW_THE_CUT, 1, 3)
+            bug("a late ack for another stamp", LATE_ACKS_FOLLOW_THE_CUT)
                     .in(
                             "core.lane.Voter",
                             "addAck(batch, new Claim(lane.id(), batch.number(), stampNs))",
                             "addAck(batch, new Claim(lane.id(), batch.number(), stampNs + 1))"),
-            bug("an opener that hears those whom it has not asked", PROGRESS, 5, 41)
+            bug("an opener that hears those whom it has not asked", PROGRESS)
                     .on("relay")
                     .in("core.opening.AnswerCollector", "return askedNs.containsKey(validator);", "return true;")
                     .in("core.opening.AnswerCollector", "&& !hasAsked(spare)", "&& !askedNs.containsKey(spare)")
@@ -347,86 +388,110 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
                             "core.opening.Attempt",
                             "timesReplaced.merge(member, 1, Integer::sum); shares.remove(member);",
                             ""),
-            bug("a backlog that stops the clock for ever", PROGRESS, 2, 64)
+            bug("a backlog that stops the clock for ever", PROGRESS)
                     .on("take_turns")
                     .in(
                             "core.opening.Turns",
                             "Math.clamp(backloggedNs, beganNs, beganNs + longestPauseNs)",
                             "Math.max(backloggedNs, beganNs)"),
-            bug("a blind logged with no proof", PROGRESS + ": .*a blind with no proof", 104, 3)
-                    .on("bad_blind")
+            bug("a blind logged with no proof", PROGRESS + ": .*a blind with no proof")
+                    .on(Scene.BAD_BLIND)
                     .in("core.log.Agreement", "body.commands().stream().anyMatch(Command::isRetired)", "false"),
-            bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD, 3)
+            bug("an earlier revision that stands", CONFIRMED_VALUES_HOLD)
+                    .on(Scene.ROUGH_MARKET)
                     .in(
                             "protocol.bid.Precedence",
                             "Long.compare(revision, other.revision)",
                             "Long.compare(other.revision, revision)"),
-            bug("a bid that overrides a withdrawal of its revision", RESULTS_MATCH_THE_MODEL, 1)
+            bug("a bid that overrides a withdrawal of its revision", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
                     .in(
                             "protocol.bid.Precedence",
                             "Boolean.compare(withdrawal, other.withdrawal)",
                             "Boolean.compare(other.withdrawal, withdrawal)"),
-            bug("the highest slot of equal revisions", RESULTS_MATCH_THE_MODEL, 1)
+            bug("the highest slot of equal revisions", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.Precedence", "other.slot.compareTo(slot)", "slot.compareTo(other.slot)"),
-            bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL, 6)
+            bug("an unchanged price that loses its tie", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
-            bug("a sweep that leaves a bid standing", RESULTS_MATCH_THE_MODEL, 2)
+            bug("a sweep that leaves a bid standing", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Scopes", "!swept.hasAnyAfter(date(top))", "true"),
-            bug("half a set that counts", RESULTS_MATCH_THE_MODEL, 2)
-                    .on("megawatts")
+            bug("half a set that counts", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(members(set).toArray())"),
-            bug("a set that counts without its commit", RESULTS_MATCH_THE_MODEL, 2)
-                    .on("megawatts")
+            bug("a set that counts without its commit", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in(
                             "protocol.tally.Sets",
                             "incomplete.andNot(inCompleteSets);",
                             "incomplete.andNot(inCompleteSets); members.stream().filter(slot -> earliestCommit(setOf(slot)).isEmpty()).forEach(incomplete::clear);"),
-            bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL, 2)
-                    .on("megawatts")
+            bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.LineStandings", "putInOrder(incomplete)", "putInOrder(new BitSet())"),
-            bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL, 17)
-                    .on("megawatts")
+            bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),
-            bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL, 2)
-                    .on("megawatts")
+            bug("a credit limit that drops nothing", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Credit", "slots.add(slot(bid));", ""),
-            bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL, 26)
-                    .on("megawatts")
+            bug("a charge that is rounded down", MONEY_MATCHES_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
                     .in("protocol.market.Delivery", "MINUTES_PER_HOUR / 2", "0"),
-            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL, 115)
+            bug("a tie kept by a price that was out", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.LineRules", "break;", "continue;"),
-            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL, 23)
-                    .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()"),
-            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT, 44)
-                    .on("liars \\{")
+            bug("a deposit for an overridden bid", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.tally.LineStandings", "standing(slot) == Standing.FUNDED", "standing(slot).counts()")
+                    .in(
+                            "protocol.tally.LineStandings",
+                            "set(slot, Standing.UNFUNDED)",
+                            "set(slot, standing(slot) == Standing.FUNDED ? Standing.UNFUNDED : standing(slot))"),
+            bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT)
+                    .on(Scene.FALSE_VOUCHERS)
                     .in("core.lane.TickInbox", "entries.isAdmissible()", "true"),
-            bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT, 1)
+            bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT)
                     .in(
                             "core.bidding.Lanes",
                             "return replica.leaves().batches(skipped);",
                             "return replica.leaves().batches(skipped).stream().filter(it -> replica.lane(it.id().lane()).isFirm(it.id())).toList();"),
-            bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING, 3)
+            bug("a revoked key that still counts", BARRED_KEYS_WIN_NOTHING)
+                    .on(Scene.BARS)
                     .in("protocol.tally.LineStandings", "bar(key, Standing.REVOKED)", "fund(key)"),
-            bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes", 4)
+            bug("a suspended account's amounts published", BARRED_KEYS_WIN_NOTHING + ": .* publishes")
+                    .on(Scene.BARS)
                     .in("protocol.tally.Standing", "return switch (this)", "return this == SUSPENDED || switch (this)")
                     .in(
                             "protocol.ledger.Bidders",
                             "status(key) != KeyStatus.ADMITTED",
                             "status(key) == KeyStatus.REVOKED"),
-            bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS, 4)
+            bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS)
+                    .on(Scene.BARS)
                     .in("protocol.ledger.Auctions", "&& issuedNs < closeNs", ""),
-            bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS, 22)
+            bug("a bar after the cut of another auction with that close", BARS_COME_BEFORE_CUTS)
+                    .on(Scene.BARS)
                     .in("protocol.ledger.Auctions", "!hasCutOne(other -> other == closeNs)", "!auction.hasCuts()"));
 
     /** The days to search. Those of 14 of 21 or with several shards cost many times as much, and are left out. */
     IntStream candidates() {
         Pattern wanted = Pattern.compile("^(?!.*(14 of 21|shards)).*" + days);
         return IntStream.iterate(1, seed -> seed + 1)
-                .filter(seed -> wanted.matcher(Simulation.describe(seed)).find());
+                .filter(seed -> scene.isPresent()
+                        || wanted.matcher(Simulation.describe(seed)).find());
     }
 
-    boolean isShownBy(String verdict) {
-        return verdict.matches("[^:]*: " + symptom + ".*");
+    /** It takes the scene by its name, since a patched build has classes of its own. */
+    static Optional<String> play(Optional<String> scene, long seed) {
+        Optional<Violation> violation = scene.isPresent()
+                ? Scene.valueOf(scene.get()).play(seed)
+                : Simulation.run(seed).violation();
+        return violation.map(broken -> broken.invariant() + ": " + broken.getMessage());
+    }
+
+    boolean isShownBy(String violation) {
+        return violation.matches("(?s)(" + symptom + ").*");
     }
 
     @Override
@@ -434,12 +499,16 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
         return name;
     }
 
-    private static PlantedBug bug(String name, Object symptom, Integer... likelySeeds) {
-        return new PlantedBug(name, symptom.toString(), "", List.of(likelySeeds), List.of());
+    private static PlantedBug bug(String name, Object symptom) {
+        return new PlantedBug(name, symptom.toString(), Optional.empty(), "", List.of());
     }
 
     private PlantedBug on(String kindOfDay) {
-        return new PlantedBug(name, symptom, kindOfDay, likelySeeds, patches);
+        return new PlantedBug(name, symptom, scene, kindOfDay, patches);
+    }
+
+    private PlantedBug on(Scene script) {
+        return new PlantedBug(name, symptom, Optional.of(script), days, patches);
     }
 
     private PlantedBug in(String className, String before, String after) {
@@ -447,8 +516,8 @@ record PlantedBug(String name, String symptom, String days, List<Integer> likely
         return new PlantedBug(
                 name,
                 symptom,
+                scene,
                 days,
-                likelySeeds,
                 Stream.concat(patches.stream(), Stream.of(patch)).toList());
     }
 }

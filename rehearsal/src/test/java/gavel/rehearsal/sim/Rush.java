@@ -118,7 +118,7 @@ final class Rush implements SimulatedClient.Front {
         Exchange exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
         exchange.enrol(List.of(trader));
         runUntil(3 * SECOND);
-        sale = market.plainSale("rush", agenda.nowNs() + CONNECTING_NS, trader, 1);
+        sale = market.plainSale("rush", agenda.nowNs() + CONNECTING_NS, List.of(trader));
         witness.watch(sale);
         exchange.list(agenda.nowNs(), sale);
         clients = Stream.generate(() -> new SimulatedClient(keys.cluster(), sale, machines, this, agenda, dice.fork()))

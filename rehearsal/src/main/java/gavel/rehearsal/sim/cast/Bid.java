@@ -58,6 +58,12 @@ public record Bid(
                 .array();
     }
 
+    /** With a false link that somebody put in on its way, under the signature that it had without one. */
+    public Bid tamperedWith(long position) {
+        return new Bid(
+                auction, shard, new Entries(withFalseLink(position)), false, proved, cents, megawatts, line, revision);
+    }
+
     public boolean hasFalseLink() {
         return entry.hasLink(0) && entry.link(0).high() == 0;
     }

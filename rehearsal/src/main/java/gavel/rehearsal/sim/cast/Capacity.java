@@ -16,8 +16,13 @@ public final class Capacity {
     private final Dice dice;
 
     public Capacity(long seed) {
-        this.forSale = seed % 3 == 2;
+        this(seed, seed % 3 == 2);
+    }
+
+    public Capacity(long seed, boolean forSale) {
+        this.forSale = forSale;
         this.disclosure = seed % 100 >= 84 && seed % 100 < 94 ? Disclosure.CONFIDENTIAL : Disclosure.PUBLIC;
+
         this.dice = new Dice(~seed);
     }
 

@@ -1,9 +1,13 @@
 package gavel.rehearsal.sim.cast;
 
+import static gavel.rehearsal.sim.check.Invariant.NO_MASK_SERVES_TWICE;
+
+import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
@@ -147,7 +151,7 @@ final class Drafting {
         Value value = dice.nextBoolean()
                 ? newValue(bidder)
                 : Value.bid(bidder, old.entry().lot(0), old.line(), revision(), Entries.NO_MARK, price(), deposit());
-        switch (dice.nextInt(7)) {
+        switch (dice.nextInt(8)) {
             case 0 -> {
                 addChange();
                 bids.add(bids.removeLast().withBrokenSignature());
@@ -163,6 +167,7 @@ final class Drafting {
                         hand.copying(seal(value), market.anyEarlierCiphertext().orElseGet(this::anyCiphertext)),
                         false);
             case 4 -> addReplay(bidder);
+            case 6 -> add(value, hand.withoutZeros(seal(value), price().cents()), true);
             case 5 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, 0, old.line(), 0);
             default -> add(value, hand.unopenable(seal(value)), true);
         }
@@ -181,7 +186,8 @@ final class Drafting {
                             : new Sale.Reserve(
                                     ciphertexts.get(lot), prices.get(lot).cents()));
         }
-        return new Sale(sealer.auction(), listing, reserves, List.copyOf(bids), Map.copyOf(linkable));
+        return new Sale(
+                sealer.auction(), listing, reserves, List.copyOf(bids), List.copyOf(bidders), Map.copyOf(linkable));
     }
 
     /** A listing takes no body of a bid's length. */
@@ -280,7 +286,21 @@ final class Drafting {
                 megawatts,
                 value.line(),
                 value.revision().value());
-        linkable.put(bids.getLast(), new Sale.Linkable(twin.get().getFirst(), value.bidder()));
+        linkable.put(bids.getLast(), new Sale.Linkable(twin.get().getFirst(), writeOnly, value.bidder()));
+        if (writeOnly && value.amount().isPresent()) {
+            requireApart(twin.get(), sealer.prepare(List.of(value.withMegawatts(megawatts + 1)), true, new Dice(seed)));
+        }
+    }
+
+    /** As if a restored machine had sealed the second. A body's last bytes hide zeros, so they are its mask. */
+    private static void requireApart(List<Prepared> first, List<Prepared> second) {
+        byte[] one = Prepared.signed(first).bytes();
+        byte[] other = Prepared.signed(second).bytes();
+        for (int at : List.of(Entries.PROOF_AT - BidKey.SIZE, Entries.PROOF_AT + Element.SIZE)) {
+            NO_MASK_SERVES_TWICE.require(
+                    !Arrays.equals(one, at, at + BidKey.SIZE, other, at, at + BidKey.SIZE),
+                    () -> first + " and " + second + " have the same bytes at " + at);
+        }
     }
 
     /** With another ciphertext than the value's own. */

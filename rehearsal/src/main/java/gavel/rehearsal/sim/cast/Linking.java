@@ -1,6 +1,14 @@
 package gavel.rehearsal.sim.cast;
 
+import static gavel.rehearsal.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
+import static gavel.rehearsal.sim.check.Invariant.NO_MASK_SERVES_TWICE;
+
+import gavel.crypto.group.Element;
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Scalar;
 import gavel.protocol.Cluster;
+import gavel.protocol.bid.Amounts;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
 import gavel.protocol.bid.Linker;
@@ -9,6 +17,7 @@ import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.rehearsal.sim.world.Dice;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +34,11 @@ public final class Linking {
     private final Dice dice;
     private final Linker linker;
     private final Map<Bid, Bid> sent = new HashMap<>();
-    private final Map<Bid, Prepared> awaitingReceipts = new HashMap<>();
+    private final Map<Bid, Sale.Linkable> awaitingReceipts = new HashMap<>();
+
+    /** By shard and position. */
+    private final Map<List<Long>, Boolean> writeOnly = new HashMap<>();
+
     private final List<Known> known = new ArrayList<>();
 
     public Linking(Cluster cluster, Sale sale, Predicate<CertifiedHeader> isValid, Dice dice) {
@@ -43,11 +56,31 @@ public final class Linking {
 
     public void acknowledged(Bid bid, Receipt receipt) {
         known.add(new Known(bid, Link.position(receipt.rank().lane(), receipt.place())));
-        Optional.ofNullable(awaitingReceipts.remove(bid)).ifPresent(entry -> linker.acknowledged(entry, receipt));
+        Optional.ofNullable(awaitingReceipts.remove(bid)).ifPresent(sound -> {
+            // As a resend does.
+            linker.link(sound.entry());
+            NO_MASK_SERVES_TWICE.require(
+                    Prepared.signed(List.of(sound.entry())).equals(bid.entry()), () -> bid + " has a second link");
+            linker.acknowledged(sound.entry(), receipt);
+            writeOnly.put(List.of((long) bid.shard(), known.getLast().position()), sound.writeOnly());
+        });
     }
 
     private Bid link(Bid bid) {
         Sale.Linkable sound = sale.linkable().get(bid);
+        if (sound == null
+                && bid.signed()
+                && bid.proved()
+                && bid.cents() == Amounts.UNOPENABLE
+                && !bid.entry().hasLink(0)) {
+            return victimOf(bid)
+                    .filter(victim -> isSameKey(victim.bid(), bid)
+                            && victim.position() != Link.NO_POSITION
+                            && victim.bid().proved()
+                            && victim.bid().entry().tag(0) == Entries.NO_TAG)
+                    .map(victim -> withTrueLink(bid, victim))
+                    .orElse(bid);
+        }
         if (sound == null) {
             boolean isForgedBid = !bid.signed()
                     && !bid.isRetired()
@@ -58,6 +91,11 @@ public final class Linking {
                     .map(victim -> bid.as(new Entries(bid.withFalseLink(victim.position()))))
                     .orElse(bid);
         }
+        if (bid.entry().isSealed(0) && dice.chance(0.03)) {
+            return victimOf(bid)
+                    .map(victim -> bid.tamperedWith(victim.position()))
+                    .orElse(bid);
+        }
         if (bid.entry().isSealed(0) && dice.chance(0.1)) {
             return victimOf(bid)
                     .map(victim -> bid.as(sealer.sign(bid.withFalseLink(victim.position()), List.of(sound.bidder()))))
@@ -65,18 +103,49 @@ public final class Linking {
         }
         linker.link(sound.entry());
         Bid linked = bid.as(Prepared.signed(List.of(sound.entry())));
-        awaitingReceipts.put(linked, sound.entry());
+        awaitingReceipts.put(linked, sound);
+        List<Long> target = List.of((long) bid.shard(), linked.entry().link(0).position());
+        LINKS_LEAD_INTO_THE_CUT.require(
+                !linked.entry().hasLink(0) || writeOnly.getOrDefault(target, sound.writeOnly()) == sound.writeOnly(),
+                () -> "only one end of the link in " + bid + " is write-only");
         return linked;
     }
 
-    /** More often one of the same key than anyone's. */
+    /** A dishonest bidder knows its own bids' keys. Here they come from the cluster's secret. */
+    private Bid withTrueLink(Bid bid, Known target) {
+        BidKey hidden = keyOf(target.bid());
+        BidKey masked = keyOf(bid).follow(new Link(target.position(), hidden.high(), hidden.low()));
+        ByteBuffer bytes = ByteBuffer.wrap(bid.withFalseLink(target.position()));
+        bytes.position(Entries.LINK_AT + Long.BYTES).putLong(masked.high()).putLong(masked.low());
+        return bid.as(sealer.sign(
+                bytes.array(), List.of(sale.bidders().get(sale.bids().indexOf(bid)))));
+    }
+
+    private BidKey keyOf(Bid bid) {
+        Cluster cluster = sealer.cluster();
+        Scalar secret = Keys.of(new Size(cluster.size(), cluster.quorum(), cluster.shards()))
+                .whole();
+        Element k = Group.standard()
+                .decode(bid.entry().ciphertext(0).u().bytes())
+                .multiply(secret)
+                .element();
+        return bid.entry().bidKey(sale.id(), 0, k);
+    }
+
+    private static boolean isSameKey(Bid one, Bid other) {
+        return one.entry().key(0).equals(other.entry().key(0));
+    }
+
+    /** More often one of the same key than anyone's, and often a set's member. */
     private Optional<Known> victimOf(Bid bid) {
         boolean anyones = dice.chance(0.4);
         List<Known> victims = known.stream()
-                .filter(other -> other.bid().shard() == bid.shard()
-                        && (anyones
-                                || other.bid().entry().key(0).equals(bid.entry().key(0))))
+                .filter(other -> other.bid().shard() == bid.shard() && (anyones || isSameKey(other.bid(), bid)))
                 .toList();
-        return dice.some(victims, 1).stream().findFirst();
+        List<Known> members = victims.stream()
+                .filter(victim -> victim.bid().entry().isMember(0))
+                .toList();
+        return dice.some(members.isEmpty() || dice.nextBoolean() ? victims : members, 1).stream()
+                .findFirst();
     }
 }

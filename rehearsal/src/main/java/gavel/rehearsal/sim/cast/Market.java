@@ -86,12 +86,10 @@ public final class Market {
         return earlier.getLast();
     }
 
-    /** An auction with sound bids from {@code trader}, which need no funds. */
-    public Sale plainSale(String name, long closesAtNs, Trader trader, int bids) {
+    /** An auction with a sound bid for each of these, which needs no funds. */
+    public Sale plainSale(String name, long closesAtNs, List<Trader> bidders) {
         Drafting sale = drafting(name, closesAtNs);
-        while (sale.count() < bids) {
-            sale.addFreeBid(new Bidder(trader.key(), trader.shard()));
-        }
+        bidders.forEach(trader -> sale.addFreeBid(new Bidder(trader.key(), trader.shard())));
         return sale.finish();
     }
 

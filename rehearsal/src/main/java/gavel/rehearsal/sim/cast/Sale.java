@@ -11,9 +11,15 @@ import java.util.List;
 import java.util.Map;
 
 /** One auction, with all that anyone will try to put into it. */
-public record Sale(Digest id, Listing listing, List<Reserve> reserves, List<Bid> bids, Map<Bid, Linkable> linkable) {
+public record Sale(
+        Digest id,
+        Listing listing,
+        List<Reserve> reserves,
+        List<Bid> bids,
+        List<Sealer.Bidder> bidders,
+        Map<Bid, Linkable> linkable) {
     /** A sound entry as its sender holds it, before it has a link. */
-    public record Linkable(Prepared entry, Sealer.Bidder bidder) {}
+    public record Linkable(Prepared entry, boolean writeOnly, Sealer.Bidder bidder) {}
 
     /**
      * A lot's reserve, with the amount that only the simulator knows.

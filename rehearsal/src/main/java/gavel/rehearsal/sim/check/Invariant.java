@@ -32,8 +32,10 @@ public enum Invariant {
     SEALED_UNTIL_THE_CLOSE_ENTRY,
     /** No honest validator helps to open a ciphertext that is not well signed and in the cut of its own auction. */
     ONLY_THE_CUT_OPENS,
-    /** Every link that the real client made, in an entry of the cut, names a bid of the same key in that cut. */
+    /** Every link that the real client made, in an entry of the cut, names a bid of the same key in that cut. Both are write-only, or neither. */
     LINKS_LEAD_INTO_THE_CUT,
+    /** The real client gives a slot one link. Two of its bids share no mask and no nonce, even if it draws the same random bytes for both. */
+    NO_MASK_SERVES_TWICE,
     /** With no liars, all that was ever sent opens the whole of an auction or none of it. */
     ALL_OPEN_OR_NONE,
     /** No entry of an earlier release's layout gets a receipt or is in a cut, whoever proposes it. */

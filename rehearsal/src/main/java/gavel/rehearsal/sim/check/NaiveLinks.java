@@ -2,6 +2,7 @@ package gavel.rehearsal.sim.check;
 
 import static gavel.rehearsal.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
 
+import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
 import gavel.protocol.lane.LaneId;
@@ -58,7 +59,7 @@ final class NaiveLinks {
     /** The cast links only to what has a receipt, so there is no ring. */
     private boolean isReached(Position position) {
         return decider(position)
-                .map(from -> !bid(from).hasFalseLink() && isReached(from))
+                .map(from -> !bid(from).hasFalseLink() && bid(from).cents() != Amounts.UNOPENABLE && isReached(from))
                 .orElse(true);
     }
 

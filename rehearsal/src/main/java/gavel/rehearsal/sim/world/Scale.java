@@ -12,11 +12,13 @@ public final class Scale {
     private final Map<Threshold, Integer> drawn = new EnumMap<>(Threshold.class);
     private final SortedMap<Mark, Long> marks = new TreeMap<>();
 
-    private Scale() {}
+    public Scale(Map<Threshold, Integer> lowered) {
+        drawn.putAll(lowered);
+    }
 
     /** Each threshold is drawn alone, since one that is low can keep a day from reaching another. */
     public static Scale draw(Dice dice) {
-        Scale scale = new Scale();
+        Scale scale = new Scale(Map.of());
         if (dice.chance(0.6)) {
             for (Threshold threshold : Threshold.values()) {
                 // A full queue refuses bids, and a day needs its receipts.

@@ -51,7 +51,10 @@ class AckWatchTest implements Machine.Operator {
     private final Agenda agenda = new Agenda(Agenda.Detail.NOTHING, _ -> {});
     private final Network network = new Network(agenda, new Weather(0, 0, 0, 5 * MS, MS, MS, 2_000), dice);
     private final AuctionWatch watch = new AuctionWatch(
-            KEYS.cluster(), new Sale(AUCTION, LISTING, List.of(), List.of(), Map.of()), Set.of(LIAR), agenda);
+            KEYS.cluster(),
+            new Sale(AUCTION, LISTING, List.of(), List.of(), List.of(), Map.of()),
+            Set.of(LIAR),
+            agenda);
     private final Batch batch = Batch.sign(
             new BatchHeader(
                     AUCTION,
