@@ -1,5 +1,6 @@
 package gavel.core;
 
+import java.util.Collections;
 import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -177,15 +178,17 @@ final class Refusals {
         return Optional.of(new Grounds(Optional.of(log.ledger().account(account)), unsettled, changes));
     }
 
-    /** The log comes first, since it may bring another auction. */
+    /** Both questions share their packets. If the log brings another auction, whose book nobody asked about, the grounds differ. */
     private void whenCurrent(boolean withBooks, Consumer<Boolean> then) {
-        log.whenCurrent(freshness -> {
-            if (freshness == Freshness.CURRENT && withBooks) {
-                whenCounted(then);
-            } else {
-                then.accept(freshness == Freshness.CURRENT);
+        List<Boolean> answers = new ArrayList<>();
+        Consumer<Boolean> gather = current -> {
+            answers.add(current);
+            if (answers.size() == 2) {
+                then.accept(!answers.contains(false));
             }
-        });
+        };
+        log.whenCurrent(freshness -> gather.accept(freshness == Freshness.CURRENT));
+        whenCounted(withBooks ? unsettled().iterator() : Collections.emptyIterator(), gather);
     }
 
     /** Tells {@code then} whether every entry that has a receipt by now, in any unsettled auction, has been counted. */
