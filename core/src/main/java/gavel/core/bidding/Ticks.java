@@ -101,10 +101,13 @@ final class Ticks implements Ticker.Steps {
         ended = true;
     }
 
+    /** Reading ahead shortens the tick a little, but checking signatures twice costs far more than checking them together. */
     @Override
     public void prepare() {
         watch.start();
-        inbox.drain();
+        if (waves.areOver()) {
+            inbox.drain();
+        }
         watch.lap(TickStep.PREPARE);
     }
 
@@ -187,7 +190,7 @@ final class Ticks implements Ticker.Steps {
             wake();
         } else {
             ticker.heard(sender, tick.number());
-            if (!draining && ticker.isIdle() && inbox.isHeavy()) {
+            if (!draining && ticker.isIdle() && waves.areOver() && inbox.isHeavy()) {
                 draining = true;
                 self.host().after(Duration.ZERO, this::drainAhead);
             }
