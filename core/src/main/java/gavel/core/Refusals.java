@@ -1,6 +1,5 @@
 package gavel.core;
 
-import java.util.Collections;
 import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -16,6 +15,7 @@ import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
