@@ -35,6 +35,14 @@ test("ids and shards", () => {
   assert.equal(cluster.shardOf(vectors.account), vectors.shard);
 });
 
+test("a cluster whose first shard has no accounts places them as Java does", () => {
+  const many = new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.manyShards }));
+  assert.deepEqual(
+    Array.from({ length: 8 }, (_, n) => many.shardOf(`a${n}`)),
+    vectors.shardsOfNumbers,
+  );
+});
+
 test("an edited cluster file is refused", () => {
   const edited = { ...vectors.cluster, roster: { ...vectors.cluster.roster, threshold: 1 } };
   assert.throws(() => new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...edited })), Invalid);

@@ -23,16 +23,19 @@ interface ClusterFile {
     exchange: Hex;
     members: Member[];
     predecessor?: Hex;
+    accountsFrom?: number;
   };
   key: { threshold: number; key: Hex; shareKeys: Hex[] };
 }
 
 function fingerprint({ roster, key }: ClusterFile): Hex {
   const sizes = [roster.epoch, roster.threshold, roster.shards].map(int.encode);
-  const ownId = roster.members.reduce(
+  const membersId = roster.members.reduce(
     (id, member) => hash("roster", id, text.encode(member.name), member.identity, member.tlsPin),
     hash("roster", text.encode(roster.name), ...sizes, roster.exchange),
   );
+  const from = roster.accountsFrom ?? 0;
+  const ownId = from === 0 ? membersId : hash("roster-accounts-from", membersId, int.encode(from));
   const rosterId = roster.predecessor ? hash("roster-predecessor", ownId, roster.predecessor) : ownId;
   return hash("cluster", rosterId, int.encode(key.threshold), key.key, list(Digest).encode(key.shareKeys));
 }
@@ -45,6 +48,7 @@ export class Cluster {
   readonly quorum: number;
   readonly shards: number;
   readonly sealingKey: Hex;
+  private readonly accountsFrom: number;
 
   constructor(json: string) {
     const file: ClusterFile = JSON.parse(json);
@@ -56,6 +60,8 @@ export class Cluster {
     this.members = file.roster.members;
     this.quorum = file.roster.threshold;
     this.shards = file.roster.shards;
+    this.accountsFrom = file.roster.accountsFrom ?? 0;
+    check([0, 1].includes(this.accountsFrom), "only the first shard can be without accounts");
     this.sealingKey = file.key.key;
   }
 
@@ -65,7 +71,8 @@ export class Cluster {
   }
 
   shardOf(account: string): number {
-    return Number(BigInt(`0x${hash("shard", text.encode(account)).slice(0, 16)}`) % BigInt(this.shards));
+    const drawn = BigInt(`0x${hash("shard", text.encode(account)).slice(0, 16)}`);
+    return this.accountsFrom + Number(drawn % BigInt(this.shards - this.accountsFrom));
   }
 
   auctionId(listing: Listing): Hex {

@@ -64,6 +64,7 @@ public final class Cluster {
     }
 
     public int shardOf(String account) {
-        return (int) Long.remainderUnsigned(SHARD.hash(account).w0(), shards());
+        int first = roster.accountsFrom().orElse(0);
+ return first + (int) Long.remainderUnsigned(SHARD.hash(account).w0(), shards() - first);
     }
 }

@@ -1,5 +1,6 @@
 package gavel.protocol;
 
+import gavel.wire.Added;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -13,6 +14,7 @@ import java.util.Optional;
  * @param threshold the quorum size q, which stores a bid, records a close and opens
  * @param predecessor the one cluster whose accounts this one can take over. A first epoch has none, and nor has a roster
  *     made by 1.2.0 or earlier
+ * @param accountsFrom 1 if the first shard has no accounts. Otherwise it is absent, as in every roster up to 3.0.0
  * @param members validator 1 first
  */
 public record Roster(
@@ -22,12 +24,17 @@ public record Roster(
         int shards,
         VerifyingKey exchange,
         Optional<Digest> predecessor,
-        List<Member> members) {
+ @Added Optional<Integer> accountsFrom,
+ List<Member> members) {
     public static final int MAX_VALIDATORS = 31;
     public static final int MAX_SHARDS = 64;
+    /** From so many on, the log and the result get the first shard to themselves, for at most a twentieth of the machines. */
+    private static final int MANY_SHARDS = 20;
+
     private static final Domain ID = new Domain("roster");
     private static final Domain PREDECESSOR = new Domain("roster-predecessor");
-    private static final Domain MEMBER = new Domain("member");
+    private static final Domain ACCOUNTS_FROM = new Domain("roster-accounts-from");
+ private static final Domain MEMBER = new Domain("member");
 
     /** Where one process listens. */
     public record Endpoint(String host, int peerPort, int apiPort) {
@@ -82,6 +89,9 @@ public record Roster(
         if (shards < 1 || shards > MAX_SHARDS) {
             throw new IllegalArgumentException("a cluster has 1 to " + MAX_SHARDS + " shards, not " + shards);
         }
+        if (accountsFrom.isPresent() && (accountsFrom.get() != 1 || shards == 1)) {
+            throw new IllegalArgumentException("only the first of several shards can be without accounts");
+        }
         if (epoch < 1) {
             throw new IllegalArgumentException("epochs count from 1, not " + epoch);
         }
@@ -100,7 +110,12 @@ public record Roster(
         }
     }
 
-    /** A roster that names no predecessor. */
+    /** A new cluster's. */
+    public Roster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, Optional<Digest> predecessor, List<Member> members) {
+        this(name, epoch, threshold, shards, exchange, predecessor, shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty(), members);
+    }
+
+    /** The same, with no predecessor. */
     public Roster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, List<Member> members) {
         this(name, epoch, threshold, shards, exchange, Optional.empty(), members);
     }
@@ -116,7 +131,13 @@ public record Roster(
         for (Member member : members) {
             id = ID.hash(id, member.name(), member.identity(), member.tlsPin());
         }
-        return predecessor.isPresent() ? PREDECESSOR.hash(id, predecessor.get()) : id;
+        id = accountsFrom.isPresent() ? ACCOUNTS_FROM.hash(id, accountsFrom.get()) : id;
+ return predecessor.isPresent() ? PREDECESSOR.hash(id, predecessor.get()) : id;
+    }
+
+    /** The same cluster's, if only the members' addresses differ. */
+    public Roster withMembers(List<Member> moved) {
+        return new Roster(name, epoch, threshold, shards, exchange, predecessor, accountsFrom, moved);
     }
 
     public Member member(int validator) {

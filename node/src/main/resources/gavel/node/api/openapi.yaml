@@ -1724,6 +1724,7 @@ components:
         shards: {type: integer}
         exchange: {$ref: "#/components/schemas/VerifyingKey"}
         predecessor: {$ref: "#/components/schemas/Digest"}
+        accountsFrom: {type: integer}
         members: {type: array, items: {$ref: "#/components/schemas/Roster.Member"}}
     Roster.Endpoint:
       type: object

@@ -1,5 +1,9 @@
 package gavel.protocol.tally;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import gavel.crypto.sign.VerifyingKey;
+import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -52,6 +56,8 @@ public class WireVectorsTest {
     record Vectors(
             ClusterFile cluster,
             ClusterFile successor,
+ ClusterFile manyShards,
+ List<Integer> shardsOfNumbers,
             byte[] listing,
             Digest auction,
             String account,
@@ -142,6 +148,8 @@ public class WireVectorsTest {
         return new Vectors(
                 ClusterFile.of(cluster),
                 ClusterFile.of(successor()),
+ ClusterFile.of(manyShards()),
+ shardsOfNumbers().limit(8).toList(),
                 Wire.encode(listing),
                 auction,
                 ACCOUNT,
@@ -304,6 +312,36 @@ public class WireVectorsTest {
 
     private static SigningKey key(String name) {
         return SigningKey.fromSeed(SEEDS.hash(name).bytes());
+    }
+
+    @Test
+    void theFirstOfManyShardsHasNoAccounts() {
+        assertEquals(IntStream.range(1, 20).boxed().toList(), shardsOfNumbers().distinct().sorted().toList());
+    }
+
+    @Test
+    void anEarlierReleasesRosterKeepsItsRule() {
+        Roster now = manyShards().roster();
+        byte[] stored = Wire.encode(new StoredRoster(now.name(), 2, 3, 20, now.exchange(), now.predecessor(), now.members()));
+        Cluster old = new Cluster(Wire.decode(Roster.class, stored), cluster.key());
+
+        assertArrayEquals(stored, Wire.encode(old.roster()));
+        assertNotEquals(manyShards().id(), old.id());
+        assertEquals(20, IntStream.range(0, 500).map(n -> old.shardOf("a" + n)).distinct().count());
+    }
+
+    public record StoredRoster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, Optional<Digest> predecessor, List<Roster.Member> members) {}
+
+    private Stream<Integer> shardsOfNumbers() {
+        return IntStream.range(0, 500).mapToObj(n -> "a" + n).map(manyShards()::shardOf);
+    }
+
+    private Cluster manyShards() {
+        Roster old = cluster.roster();
+        List<Roster.Member> members = old.members().stream()
+                .map(one -> new Roster.Member(one.name(), one.identity(), one.tlsPin(), Collections.nCopies(20, one.endpoints().getFirst())))
+                .toList();
+        return new Cluster(new Roster(old.name(), 2, 3, 20, old.exchange(), Optional.of(cluster.id()), members), cluster.key());
     }
 
     /** Three of four, in two shards, with the key shared by the polynomial 7 + 5x + 3x^2. */

@@ -126,14 +126,7 @@ public record ClusterFolder(Path dir) {
                     member.tlsPin(),
                     endpoints(members.size() + 1, old.shards(), addresses)));
         }
-        Roster roster = new Roster(
-                old.roster().name(),
-                old.roster().epoch(),
-                old.quorum(),
-                old.shards(),
-                old.roster().exchange(),
-                old.roster().predecessor(),
-                members);
+        Roster roster = old.roster().withMembers(members);
         ClusterFile.ROSTER.write(rosterFile(), roster);
         IntStream.rangeClosed(1, old.size())
                 .forEach(validator -> ClusterFile.write(clusterFile(validator), new Cluster(roster, old.key())));
