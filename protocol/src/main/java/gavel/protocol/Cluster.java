@@ -65,6 +65,6 @@ public final class Cluster {
 
     public int shardOf(String account) {
         int first = roster.accountsFrom().orElse(0);
- return first + (int) Long.remainderUnsigned(SHARD.hash(account).w0(), shards() - first);
+        return first + (int) Long.remainderUnsigned(SHARD.hash(account).w0(), shards() - first);
     }
 }

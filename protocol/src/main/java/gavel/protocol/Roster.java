@@ -1,7 +1,7 @@
 package gavel.protocol;
 
-import gavel.wire.Added;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.List;
@@ -24,8 +24,8 @@ public record Roster(
         int shards,
         VerifyingKey exchange,
         Optional<Digest> predecessor,
- @Added Optional<Integer> accountsFrom,
- List<Member> members) {
+        @Added Optional<Integer> accountsFrom,
+        List<Member> members) {
     public static final int MAX_VALIDATORS = 31;
     public static final int MAX_SHARDS = 64;
     /** From so many on, the log and the result get the first shard to themselves, for at most a twentieth of the machines. */
@@ -34,7 +34,7 @@ public record Roster(
     private static final Domain ID = new Domain("roster");
     private static final Domain PREDECESSOR = new Domain("roster-predecessor");
     private static final Domain ACCOUNTS_FROM = new Domain("roster-accounts-from");
- private static final Domain MEMBER = new Domain("member");
+    private static final Domain MEMBER = new Domain("member");
 
     /** Where one process listens. */
     public record Endpoint(String host, int peerPort, int apiPort) {
@@ -111,8 +111,23 @@ public record Roster(
     }
 
     /** A new cluster's. */
-    public Roster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, Optional<Digest> predecessor, List<Member> members) {
-        this(name, epoch, threshold, shards, exchange, predecessor, shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty(), members);
+    public Roster(
+            String name,
+            int epoch,
+            int threshold,
+            int shards,
+            VerifyingKey exchange,
+            Optional<Digest> predecessor,
+            List<Member> members) {
+        this(
+                name,
+                epoch,
+                threshold,
+                shards,
+                exchange,
+                predecessor,
+                shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty(),
+                members);
     }
 
     /** The same, with no predecessor. */
@@ -132,7 +147,7 @@ public record Roster(
             id = ID.hash(id, member.name(), member.identity(), member.tlsPin());
         }
         id = accountsFrom.isPresent() ? ACCOUNTS_FROM.hash(id, accountsFrom.get()) : id;
- return predecessor.isPresent() ? PREDECESSOR.hash(id, predecessor.get()) : id;
+        return predecessor.isPresent() ? PREDECESSOR.hash(id, predecessor.get()) : id;
     }
 
     /** The same cluster's, if only the members' addresses differ. */

@@ -53,6 +53,21 @@ class LedgerTest {
     }
 
     @Test
+    void aShardsAccountsAreFoundAmongTheOthers() {
+        IntStream.range(2, 12).forEach(number -> order(enrol("trader-" + number, number)));
+        for (int shard : List.of(0, 1)) {
+            assertThat(ledger.accountsOf(shard, 3))
+                    .isNotEmpty()
+                    .isEqualTo(IntStream.range(3, 11)
+                            .filter(number -> KEYS.cluster()
+                                            .shardOf(ledger.account(number).name())
+                                    == shard)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    @Test
     void moneyMovesOnceUnderAReference() {
         assertThat(order(credit("first", "alice", 100))).isEqualTo(new Outcome.Repeated());
         assertRefused(credit("first", "alice", 101), Refusal.REFERENCE_TAKEN, "first");

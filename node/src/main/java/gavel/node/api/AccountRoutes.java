@@ -10,8 +10,8 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.Ended;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The balances that only the exchange and their owners may read. */
@@ -32,21 +32,25 @@ final class AccountRoutes {
         });
     }
 
-    /** A page is a run of account numbers, of which this shard gives its own. */
+    /** A page has only this shard's accounts, so that many shards need no more pages than one. */
     void accounts(Request request) {
         int from = request.position("from");
         backend.onCore(
                 request,
                 () -> replyWithHeld(request, () -> {
-                    int count = backend.ledger().accountCount();
-                    int end = Math.min(count, from + Limits.ACCOUNTS_PER_PAGE);
-                    List<Balance> balances = new ArrayList<>();
-                    for (int number = from; number < end; number++) {
-                        if (isHere(backend.ledger().account(number).name())) {
-                            balances.add(balance(number));
-                        }
-                    }
-                    return new Replies.Balances(balances, Optional.of(end).filter(next -> next < count));
+                    int[] numbers = backend.ledger()
+                            .accountsOf(backend.validator().self().shard(), from)
+                            .limit(Limits.ACCOUNTS_PER_PAGE + 1)
+                            .toArray();
+                    return new Replies.Balances(
+                            Arrays.stream(numbers)
+                                    .limit(Limits.ACCOUNTS_PER_PAGE)
+                                    .mapToObj(this::balance)
+                                    .toList(),
+                            Arrays.stream(numbers)
+                                    .skip(Limits.ACCOUNTS_PER_PAGE)
+                                    .boxed()
+                                    .findFirst());
                 }));
     }
 
@@ -87,9 +91,5 @@ final class AccountRoutes {
             }
         }
         return admissions;
-    }
-
-    private boolean isHere(String account) {
-        return backend.cluster().shardOf(account) == backend.validator().self().shard();
     }
 }

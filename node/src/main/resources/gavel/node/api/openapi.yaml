@@ -404,7 +404,7 @@ paths:
         - $ref: "#/components/parameters/counted"
       responses:
         "200":
-          description: Those among the next 2,000 enrolled. If there is a `next`, pass it as `from`.
+          description: The next 2,000 of them. If there is a `next`, pass it as `from`.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Balances"}}
             application/vnd.gavel.wire: {}
@@ -1557,7 +1557,7 @@ components:
       required: [secret]
       properties:
         secret: {$ref: "#/components/schemas/Digest"}
-        place: {$ref: "#/components/schemas/MerkleTree.Path"}
+        leaves: {type: string, contentEncoding: base16}
     ProvedRow:
       type: object
       required: [lot, page]

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Every account, numbered from 0 in the order enrolled. Neither a number nor a key is ever given to another. */
 final class Accounts {
@@ -50,6 +51,11 @@ final class Accounts {
 
     Account get(int number) {
         return rows.get(number).account();
+    }
+
+    IntStream ofShard(int shard, int from) {
+        return IntStream.range(from, rows.size())
+                .filter(number -> rows.get(number).shard() == shard);
     }
 
     Optional<Account> named(String name) {

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,6 +133,11 @@ public final class Ledger {
     /** The account that has, or once had, this key. */
     public Optional<Account> account(VerifyingKey key) {
         return accounts.owner(key);
+    }
+
+    /** The numbers of a shard's accounts, from this one on. */
+    public IntStream accountsOf(int shard, int from) {
+        return accounts.ofShard(shard, from);
     }
 
     /** By its number in the order enrolled, from 0. */

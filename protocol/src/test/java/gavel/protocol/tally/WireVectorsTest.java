@@ -1,16 +1,15 @@
 package gavel.protocol.tally;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import gavel.crypto.sign.VerifyingKey;
-import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -40,6 +39,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -56,8 +56,8 @@ public class WireVectorsTest {
     record Vectors(
             ClusterFile cluster,
             ClusterFile successor,
- ClusterFile manyShards,
- List<Integer> shardsOfNumbers,
+            ClusterFile manyShards,
+            List<Integer> shardsOfNumbers,
             byte[] listing,
             Digest auction,
             String account,
@@ -148,8 +148,8 @@ public class WireVectorsTest {
         return new Vectors(
                 ClusterFile.of(cluster),
                 ClusterFile.of(successor()),
- ClusterFile.of(manyShards()),
- shardsOfNumbers().limit(8).toList(),
+                ClusterFile.of(manyShards()),
+                shardsOfNumbers().limit(8).toList(),
                 Wire.encode(listing),
                 auction,
                 ACCOUNT,
@@ -316,21 +316,36 @@ public class WireVectorsTest {
 
     @Test
     void theFirstOfManyShardsHasNoAccounts() {
-        assertEquals(IntStream.range(1, 20).boxed().toList(), shardsOfNumbers().distinct().sorted().toList());
+        assertEquals(
+                IntStream.range(1, 20).boxed().toList(),
+                shardsOfNumbers().distinct().sorted().toList());
     }
 
     @Test
     void anEarlierReleasesRosterKeepsItsRule() {
         Roster now = manyShards().roster();
-        byte[] stored = Wire.encode(new StoredRoster(now.name(), 2, 3, 20, now.exchange(), now.predecessor(), now.members()));
+        byte[] stored =
+                Wire.encode(new StoredRoster(now.name(), 2, 3, 20, now.exchange(), now.predecessor(), now.members()));
         Cluster old = new Cluster(Wire.decode(Roster.class, stored), cluster.key());
 
         assertArrayEquals(stored, Wire.encode(old.roster()));
         assertNotEquals(manyShards().id(), old.id());
-        assertEquals(20, IntStream.range(0, 500).map(n -> old.shardOf("a" + n)).distinct().count());
+        assertEquals(
+                20,
+                IntStream.range(0, 500)
+                        .map(n -> old.shardOf("a" + n))
+                        .distinct()
+                        .count());
     }
 
-    public record StoredRoster(String name, int epoch, int threshold, int shards, VerifyingKey exchange, Optional<Digest> predecessor, List<Roster.Member> members) {}
+    public record StoredRoster(
+            String name,
+            int epoch,
+            int threshold,
+            int shards,
+            VerifyingKey exchange,
+            Optional<Digest> predecessor,
+            List<Roster.Member> members) {}
 
     private Stream<Integer> shardsOfNumbers() {
         return IntStream.range(0, 500).mapToObj(n -> "a" + n).map(manyShards()::shardOf);
@@ -339,9 +354,14 @@ public class WireVectorsTest {
     private Cluster manyShards() {
         Roster old = cluster.roster();
         List<Roster.Member> members = old.members().stream()
-                .map(one -> new Roster.Member(one.name(), one.identity(), one.tlsPin(), Collections.nCopies(20, one.endpoints().getFirst())))
+                .map(one -> new Roster.Member(
+                        one.name(),
+                        one.identity(),
+                        one.tlsPin(),
+                        Collections.nCopies(20, one.endpoints().getFirst())))
                 .toList();
-        return new Cluster(new Roster(old.name(), 2, 3, 20, old.exchange(), Optional.of(cluster.id()), members), cluster.key());
+        return new Cluster(
+                new Roster(old.name(), 2, 3, 20, old.exchange(), Optional.of(cluster.id()), members), cluster.key());
     }
 
     /** Three of four, in two shards, with the key shared by the polynomial 7 + 5x + 3x^2. */

@@ -157,8 +157,9 @@ final class ShardCosts implements Machine.Operator {
     private void planDay(int lots) {
         Map<Integer, Instruction.Enrolment> accounts = new TreeMap<>();
         Map<Integer, SigningKey> traders = new TreeMap<>();
-        int withAccounts = keys.cluster().shards() - keys.cluster().roster().accountsFrom().orElse(0);
- for (int number = 0; accounts.size() < withAccounts; number++) {
+        int withAccounts =
+                keys.cluster().shards() - keys.cluster().roster().accountsFrom().orElse(0);
+        for (int number = 0; accounts.size() < withAccounts; number++) {
             String name = "account-" + number;
             int shard = keys.cluster().shardOf(name);
             SigningKey key = traders.computeIfAbsent(shard, _ -> SigningKey.generate(dice));
