@@ -33,6 +33,9 @@ public final class WorkloadCommand extends Action {
     @Option(names = "--scale", description = "1 is 1.5 million bids, 40,000 accounts and 2,000 lots. Default: 1.")
     private double scale = 1;
 
+    @Option(names = "--accounts", paramLabel = "N", description = "How many accounts bid. Default: as the scale gives.")
+    private @Nullable Integer accounts;
+
     @Mixin
     private ClusterSize size = new ClusterSize();
 
@@ -138,7 +141,8 @@ public final class WorkloadCommand extends Action {
                 burst,
                 flood,
                 amendPercent,
-                unopenablePercent);
+                unopenablePercent,
+                accounts);
         Workload day = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario))
                 .withReads(programPercent, commandPercent, seed)
                 .plusAccounts(greedy, greedyAccount());

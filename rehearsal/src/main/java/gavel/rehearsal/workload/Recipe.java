@@ -1,5 +1,7 @@
 package gavel.rehearsal.workload;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Everything that decides a generated day's bids.
  *
@@ -10,6 +12,7 @@ package gavel.rehearsal.workload;
  * @param flood extra forged bids a second from that account, through the last 10 s
  * @param amendPercent the percentage of rows that re-price, repeat or withdraw their account's latest bid
  * @param unopenablePercent the percentage of bids made unopenable, on top of the few that every day has
+ * @param accountCount how many accounts bid, if not as many as the scale gives
  */
 public record Recipe(
         double scale,
@@ -19,13 +22,17 @@ public record Recipe(
         int burst,
         int flood,
         double amendPercent,
-        double unopenablePercent) {
+        double unopenablePercent,
+        @Nullable Integer accountCount) {
     public static final int STANDARD_BIDS = 1_500_000;
     public static final int STANDARD_BIDDING_MS = 120_000;
 
     public Recipe {
         if (!(scale * STANDARD_BIDS >= 1 && scale <= 100)) {
             throw new IllegalArgumentException("the scale must give at least one bid, and be at most 100");
+        }
+        if (accountCount != null && (accountCount < 4 || accountCount > 1_000_000)) {
+            throw new IllegalArgumentException("there can be from 4 to 1,000,000 accounts");
         }
         if (biddingMs < 1000 || biddingMs > 3_600_000) {
             throw new IllegalArgumentException("bidding must last from a second to an hour");
@@ -41,6 +48,18 @@ public record Recipe(
         }
     }
 
+    public Recipe(
+            double scale,
+            long seed,
+            int biddingMs,
+            boolean steady,
+            int burst,
+            int flood,
+            double amendPercent,
+            double unopenablePercent) {
+        this(scale, seed, biddingMs, steady, burst, flood, amendPercent, unopenablePercent, null);
+    }
+
     public static Recipe standard(double scale, long seed) {
         return new Recipe(scale, seed, STANDARD_BIDDING_MS, false, 0, 0, 0, 0);
     }
@@ -50,7 +69,7 @@ public record Recipe(
     }
 
     int accounts() {
-        return (int) Math.max(4, Math.round(40_000 * scale));
+        return accountCount != null ? accountCount : (int) Math.max(4, Math.round(40_000 * scale));
     }
 
     int lots() {
