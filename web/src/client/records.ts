@@ -222,7 +222,7 @@ export type Verdict = Value<typeof Verdict>;
 
 export const ProvedPage = record({
   page: Page,
-  salt: added(record({ secret: Digest, leaves: optional(bytes) })),
+  salt: added(record({ secrets: list(Digest), leaves: optional(bytes) })),
   amounts: bytes,
   verdicts: added(bytes),
   path: Path,
@@ -231,7 +231,12 @@ export type ProvedPage = Value<typeof ProvedPage>;
 
 export const Fates = record({
   fates: list(
-    union({ included: record({ lot: ProvedLot, page: ProvedPage }), excluded: record({}), unknown: record({}) }),
+    union({
+      included: record({ lot: ProvedLot, page: ProvedPage }),
+      excluded: record({}),
+      unknown: record({}),
+      beside: record({ fate: int }),
+    }),
   ),
 });
 

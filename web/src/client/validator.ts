@@ -17,7 +17,7 @@ import {
   ProvedLot,
   Status,
 } from "./records.ts";
-import { type RevealedRow, verifyLot, verifyReceipt, verifyResult, verifyRow, verifyRows } from "./verify.ts";
+import { type RevealedRow, verifyFate, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
 /** Longer than a validator holds any request, but for entries in a long overload. Those keep their places without it. */
@@ -188,14 +188,20 @@ export class Validator {
 
   /** The rows of these slots of one shard, or nothing until it has the rows. That a slot has no row is only its word. */
   async rowsOf(summary: Summary, shard: number, slots: Hex[], pass: string) {
-    const path = `/v1/auctions/${summary.auction}/fates?shard=${shard}`;
+    const path = `/v1/auctions/${summary.auction}/fates?grouped=1&shard=${shard}`;
     const { fates } = await this.ask(Fates, shard, path, hexToBytes(slots.join("")), pass);
     check(fates.length === slots.length, "each slot needs one fate");
-    return fates.some(({ type }) => type === "unknown")
-      ? undefined
-      : fates.map((fate, at) =>
-          fate.type === "included" ? verifyRow(summary, slots[at] as Hex, fate.lot, fate.page) : undefined,
-        );
+    if (fates.some(({ type }) => type === "unknown")) {
+      return undefined;
+    }
+    const proved = fates.map((fate) => (fate.type === "included" ? verifyFate(summary, fate.lot, fate.page) : []));
+    return fates.map((fate, at) => {
+      const row = proved[fate.type === "beside" ? fate.fate : at]?.find(({ slot, set }) =>
+        [slot, set?.commit].includes(slots[at]),
+      );
+      check(row !== undefined || fate.type === "excluded", "the proof is of another slot");
+      return row;
+    });
   }
 
   /** A bulletin never has more pages than its lot's rows would fill. */

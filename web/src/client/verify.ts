@@ -91,20 +91,27 @@ export function pageLeaf({ page, salt, amounts, verdicts = Uint8Array.of() }: Pr
   if (!salt) {
     return hash("page", hash("page-rows", Page.encode(page)), amounts, verdicts);
   }
-  const [row, ...others] = page.rows;
-  if (!row || others.length > 0 || !salt.leaves) {
-    return undefined;
-  }
-  const own = hash("salted-row", salt.secret, int.encode(page.lot), Row.encode(row), amounts, verdicts);
-  return bytesToHex(salt.leaves).match(/.{64}/g)?.includes(own) ? hash("salted-page", salt.leaves) : undefined;
+  const { secrets, leaves = Uint8Array.of() } = salt;
+  const all: string[] = bytesToHex(leaves).match(/.{64}/g) ?? [];
+  const proved = page.rows.every((row, at) =>
+    all.includes(
+      hash(
+        "salted-row",
+        secrets[at] ?? "",
+        int.encode(page.lot),
+        Row.encode(row),
+        amounts.subarray(AMOUNT_BYTES * at, AMOUNT_BYTES * (at + 1)),
+        verdicts.subarray(VERDICT_BYTES * at, VERDICT_BYTES * (at + 1)),
+      ),
+    ),
+  );
+  return proved && secrets.length === page.rows.length ? hash("salted-page", leaves) : undefined;
 }
 
-/** A slot's row, given a verified summary. That of a commit is its set's first. */
-export function verifyRow(summary: Summary, slot: Hex, lot: ProvedLot, page: ProvedPage): RevealedRow {
+/** The rows that a slot's fate proves, given a verified summary. */
+export function verifyFate(summary: Summary, lot: ProvedLot, page: ProvedPage): RevealedRow[] {
   check(isUnder(lot, summary), "the lot is not part of the result");
-  const row = verifyPage({ ...lot, summary }, page).find((each) => each.slot === slot || each.set?.commit === slot);
-  check(row !== undefined, "the proof is of another slot");
-  return row;
+  return verifyPage({ ...lot, summary }, page);
 }
 
 function verifyPage(lot: ProvedLot, proved: ProvedPage): RevealedRow[] {

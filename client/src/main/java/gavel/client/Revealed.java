@@ -1,5 +1,10 @@
 package gavel.client;
 
+import java.util.stream.Gatherers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
@@ -30,6 +35,8 @@ import java.util.stream.IntStream;
 
 /** Reads the revealed set under a verified summary. The pages themselves prove that none is missing. */
 record Revealed(Client client, Summary trusted, Credential credential) {
+    /** A validator asks its peers whether a pass's key still stands, and one answer serves all the questions that wait. */
+    private static final int QUESTIONS_AT_ONCE = 8;
 
     CompletableFuture<Bulletin> bulletin(ProvedLot lot) {
         List<ProvedPage> pages = new ArrayList<>();
@@ -83,7 +90,9 @@ record Revealed(Client client, Summary trusted, Credential credential) {
 
     /** For slots that are known to be this shard's. */
     CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
-        return Paging.inRuns(slots.size(), Limits.SLOTS, (from, to) -> someFates(shard, slots.subList(from, to)));
+        return Paging.inRuns(slots.size(), QUESTIONS_AT_ONCE * Limits.SLOTS, (from, to) -> Futures.map(
+                Futures.all(slots.subList(from, to).stream().gather(Gatherers.windowFixed(Limits.SLOTS)).map(some -> someFates(shard, some)).toList()),
+                answers -> answers.stream().flatMap(List::stream).toList()));
     }
 
     /** A slot does not show its shard, so one that the likely shard lacks is looked for in each other. */
@@ -131,7 +140,7 @@ record Revealed(Client client, Summary trusted, Credential credential) {
 
     private <T> CompletableFuture<T> askFates(
             int shard, List<Digest> slots, Function<Inquiry<List<Fate>>, CompletableFuture<T>> settle) {
-        Call call = Call.post(Urls.fates(trusted.auction()) + "?shard=" + shard, Wire.concat(slots.toArray()));
+        Call call = Call.post(Urls.fates(trusted.auction()) + "?grouped=1&shard=" + shard, Wire.concat(slots.toArray()));
         return credential.show(
                 client,
                 call,
@@ -143,14 +152,18 @@ record Revealed(Client client, Summary trusted, Credential credential) {
         Replies.Fates said = reply.as(Replies.Fates.class);
         Reader.verified(said, said.fates().size() == slots.size());
         List<Fate> fates = new ArrayList<>();
+        Map<Digest, Supplier<Fate>> proved = new HashMap<>();
         for (Digest slot : slots) {
+            SlotFate fate = said.fates().get(fates.size());
+            if (fate instanceof SlotFate.Included(ProvedRow proof)) {
+                // A proof may be handed to others, so each keeps only its own confidential row.
+                proof.rowsUnder(trusted).forEach((its, row) -> proved.put(its,
+                        () -> new Fate.Revealed(row, new ProvedRow(proof.lot(), proof.page().proofOf(Set.of(its))))));
+            }
             fates.add(
-                    switch (said.fates().get(fates.size())) {
-                        case SlotFate.Included(ProvedRow proof) ->
-                            new Fate.Revealed(
-                                    proof.under(trusted, slot)
-                                            .orElseThrow(() -> new MalformedException("its row does not verify")),
-                                    proof);
+                    switch (fate) {
+                        case SlotFate.Included _, SlotFate.Beside _ ->
+                            Optional.ofNullable(proved.get(slot)).orElseThrow(() -> new MalformedException("its row does not verify")).get();
                         case SlotFate.Excluded _ -> new Fate.Excluded();
                         case SlotFate.Unknown _ -> throw new MalformedException("it does not hold the rows yet");
                     });

@@ -1,5 +1,9 @@
 package gavel.core.tally;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import gavel.core.host.Archived;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
@@ -89,13 +93,29 @@ public final class Results {
     }
 
     private SlotFate fateByRows(Digest auction, Digest slot) {
-        return published(auction)
-                .flatMap(published -> rows(published)
-                        .map(rows -> rows.find(slot)
-                                .<SlotFate>map(page -> new SlotFate.Included(
-                                        new ProvedRow(published.lot(page.page().lot()), page.proofOf(slot))))
-                                .orElseGet(SlotFate.Excluded::new)))
-                .orElseGet(SlotFate.Unknown::new);
+        return fates(auction, List.of(slot)).getFirst();
+    }
+
+    /** The same for several, with one proof for all that are on one page. */
+    public List<SlotFate> fates(Digest auction, List<Digest> slots) {
+        Optional<Published> published = published(auction);
+        Optional<Rows> rows = published.flatMap(this::rows);
+        if (rows.isEmpty()) {
+            return Collections.nCopies(slots.size(), new SlotFate.Unknown());
+        }
+        Set<Digest> asked = new HashSet<>(slots);
+        Map<Digest, SlotFate> proved = new HashMap<>();
+        List<SlotFate> fates = new ArrayList<>();
+        for (Digest slot : slots) {
+            if (!proved.containsKey(slot) && rows.get().find(slot).orElse(null) instanceof ProvedPage page) {
+                SlotFate beside = new SlotFate.Beside(fates.size());
+                page.page().slots().stream().filter(asked::contains).forEach(other -> proved.put(other, beside));
+                fates.add(new SlotFate.Included(new ProvedRow(published.orElseThrow().lot(page.page().lot()), page.proofOf(asked))));
+            } else {
+                fates.add(proved.getOrDefault(slot, new SlotFate.Excluded()));
+            }
+        }
+        return fates;
     }
 
     /** Whether this process holds the auction's result and this shard's rows. */

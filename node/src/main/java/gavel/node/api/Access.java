@@ -60,61 +60,55 @@ final class Access {
         switch (audience) {
             case ANYONE, OWNER -> route.run();
             case ACCOUNT -> asAccount(request, start);
-            case EXCHANGE -> asExchange(request, pass(request, ""), Pass.LIFE, start);
+            case EXCHANGE -> asExchange(request, start);
             case AUDITOR -> asAuditor(request, start);
         }
     }
 
     /** Gives {@code step}, on any thread, the test of whether the reader may see the rows that name an account. */
     void viewer(Request request, Consumer<Predicate<String>> step) {
-        unlessPublic(
-                request,
-                () -> step.accept(_ -> true),
-                (pass, _) -> check(request, pass, Pass.LIFE, () -> {
-                    if (isExchange(pass)) {
-                        step.accept(_ -> true);
-                        return;
-                    }
-                    refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
-                    String own =
-                            backend.ledger().account(pass.key()).orElseThrow().name();
-                    // A row with no name has no amount either. It may be the reader's, under a key that this auction
-                    // does not take.
-                    step.accept(account -> account.equals(own) || account.isEmpty());
-                }));
+        unlessPublic(request, () -> step.accept(_ -> true), (pass, _) -> verify(request, pass, Pass.LIFE, () -> withLedger(request, () -> {
+            if (isExchange(pass)) {
+                step.accept(_ -> true);
+                return;
+            }
+            refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
+            String own = backend.ledger().account(pass.key()).orElseThrow().name();
+            // A row with no name has no amount either. It may be the reader's, under a key that this auction does not take.
+            step.accept(account -> account.equals(own) || account.isEmpty());
+        })));
     }
 
     private void asAuditor(Request request, Runnable step) {
-        if (!request.namesAuction()) {
-            asExchange(request, pass(request, ""), Pass.EXPORT_LIFE, step);
-            return;
+        BiConsumer<Pass, Duration> check = (pass, life) -> verify(request, pass, life, () -> {
+            requireExchange(pass);
+            step.run();
+        });
+        if (request.namesAuction()) {
+            // The longer life is for finishing an export, so it reaches no auction that closed later.
+            unlessPublic(request, step, (pass, terms) -> check.accept(pass, terms.closeNs() <= pass.timeNs() ? Pass.EXPORT_LIFE : Pass.LIFE));
+        } else {
+            check.accept(pass(request, ""), Pass.EXPORT_LIFE);
         }
-        // The longer life is for finishing an export, so it reaches no auction that closed after the pass was signed.
-        unlessPublic(
-                request,
-                step,
-                (pass, terms) -> asExchange(
-                        request, pass, terms.closeNs() <= pass.timeNs() ? Pass.EXPORT_LIFE : Pass.LIFE, step));
     }
 
     private void asAccount(Request request, Runnable step) {
         String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
         backend.requireHere(name);
         Pass pass = pass(request, "");
-        check(request, pass, Pass.LIFE, () -> {
+        verify(request, pass, Pass.LIFE, () -> withLedger(request, () -> {
             if (!isExchange(pass)) {
                 refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
             }
             step.run();
-        });
+        }));
     }
 
-    private void asExchange(Request request, Pass pass, Duration life, Runnable step) {
-        check(request, pass, life, () -> {
-            if (!isExchange(pass)) {
-                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this");
-            }
-            step.run();
+    private void asExchange(Request request, Runnable step) {
+        Pass pass = pass(request, "");
+        verify(request, pass, Pass.LIFE, () -> {
+            requireExchange(pass);
+            withLedger(request, step);
         });
     }
 
@@ -163,33 +157,43 @@ final class Access {
         return Request.parse("the Authorization header", () -> Pass.parse(header));
     }
 
-    /** Runs {@code step} on the core's thread with a current ledger, if the pass is signed and in date. */
-    private void check(Request request, Pass pass, Duration life, Runnable step) {
-        Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
+    /** Runs {@code step} on another thread, if the pass is signed and in date. */
+    private void verify(Request request, Pass pass, Duration life, Runnable step) {
         backend.checkSignature(request, () -> {
             if (!pass.verify(backend.cluster())) {
                 throw new Problem(Problem.Kind.UNAUTHORIZED, "the pass is not signed for this cluster");
             }
-            CurrentLedger.readWhen(backend, request, () -> hasApplied(after), CATCH_UP_MS, () -> {
-                if (!pass.isCurrent(backend.validator().self().host().wallNs(), life)) {
-                    throw new Problem(
-                            Problem.Kind.UNAUTHORIZED,
-                            "the pass is dated more than " + Pass.LIFE.toMinutes()
-                                    + " minutes from the validator's time");
-                }
-                if (backend.ledger().awaitsInheritance()) {
-                    throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
-                }
-                if (!hasApplied(after)) {
-                    throw new Problem(Problem.Kind.NOT_READY, "that auction has not ended here");
-                }
-                step.run();
-            });
+            if (!pass.isCurrent(backend.validator().self().host().wallNs(), life)) {
+                throw new Problem(
+                        Problem.Kind.UNAUTHORIZED,
+                        "the pass is dated more than " + Pass.LIFE.toMinutes() + " minutes from the validator's time");
+            }
+            step.run();
+        });
+    }
+
+    /** Runs {@code step} on the core's thread, once the ledger is as new as the request needs. */
+    private void withLedger(Request request, Runnable step) {
+        Optional<Digest> after = request.text("after").map(id -> Request.parse("after", () -> Digest.fromHex(id)));
+        CurrentLedger.readWhen(backend, request, () -> hasApplied(after), CATCH_UP_MS, () -> {
+            if (backend.ledger().awaitsInheritance()) {
+                throw new Problem(Problem.Kind.NOT_FOUND, Refusal.NOT_INHERITED.explanation());
+            }
+            if (!hasApplied(after)) {
+                throw new Problem(Problem.Kind.NOT_READY, "that auction has not ended here");
+            }
+            step.run();
         });
     }
 
     private boolean hasApplied(Optional<Digest> endOf) {
         return endOf.map(auction -> backend.ledger().ended(auction).isPresent()).orElse(true);
+    }
+
+    private void requireExchange(Pass pass) {
+        if (!isExchange(pass)) {
+            throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this");
+        }
     }
 
     private boolean isExchange(Pass pass) {

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.core.tally.Results;
 import gavel.core.tally.OtherShards.Finding;
 import gavel.node.net.FairQueue;
 import gavel.protocol.api.Replies;
@@ -44,6 +45,7 @@ final class FateRoute {
         if (named.isPresent() && named.get() != backend.validator().self().shard()) {
             throw wrongShard(named.get());
         }
+boolean grouped = request.number("grouped", 1).orElse(0) == 1;
         boolean isTheirShard = named.isPresent() || shards == 1;
         backend.quickly(request, () -> {
             backend.requireUnarchived(auction);
@@ -51,7 +53,7 @@ final class FateRoute {
                 reply(request, Collections.nCopies(slots.size(), new SlotFate.Unknown()));
             } else {
                 access.viewer(
-                        request, maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, maySee)));
+                        request, maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, grouped, maySee)));
             }
         });
     }
@@ -60,7 +62,7 @@ final class FateRoute {
         backend.slowly(request, () -> {
             List<SlotFate> fates = read.get();
             List<Digest> absent = IntStream.range(0, slots.size())
-                    .filter(i -> !(fates.get(i) instanceof SlotFate.Included))
+                    .filter(i -> fates.get(i) instanceof SlotFate.Excluded)
                     .mapToObj(slots::get)
                     .toList();
             if (!fates.contains(new SlotFate.Excluded()) || isTheirShard) {
@@ -89,10 +91,10 @@ final class FateRoute {
         }
     }
 
-    private List<SlotFate> fates(Digest auction, List<Digest> slots, Predicate<String> maySee) {
+    private List<SlotFate> fates(Digest auction, List<Digest> slots, boolean grouped, Predicate<String> maySee) {
         backend.requireUnarchived(auction);
-        List<SlotFate> fates = slots.stream()
-                .map(slot -> backend.validator().results().fate(auction, slot))
+        Results results = backend.validator().results();
+List<SlotFate> fates = grouped ? results.fates(auction, slots) : slots.stream().map(slot -> results.fate(auction, slot))
                 .toList();
         for (SlotFate fate : fates) {
             if (fate instanceof SlotFate.Included(ProvedRow proof)

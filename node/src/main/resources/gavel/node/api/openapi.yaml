@@ -201,6 +201,10 @@ paths:
             The shard that went into the slots' hashes. Any other answers 421. Without it, a process that lacks a slot asks
             its validator's other shards, and answers 421 if one has the slot, or 503 if one cannot tell.
           schema: {type: integer, minimum: 0}
+        - name: grouped
+          in: query
+          description: With 1, a slot whose row is in an earlier fate's proof gets `beside`, with that fate's position.
+          schema: {type: integer, minimum: 0, maximum: 1}
       requestBody:
         required: true
         description: Up to 256 slots of 32 bytes, end to end.
@@ -1554,9 +1558,9 @@ components:
         path: {$ref: "#/components/schemas/MerkleTree.Path"}
     ProvedPage.Salt:
       type: object
-      required: [secret]
+      required: [secrets]
       properties:
-        secret: {$ref: "#/components/schemas/Digest"}
+        secrets: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         leaves: {type: string, contentEncoding: base16}
     ProvedRow:
       type: object
@@ -1773,12 +1777,20 @@ components:
         - {$ref: "#/components/schemas/SlotFate.Included"}
         - {$ref: "#/components/schemas/SlotFate.Excluded"}
         - {$ref: "#/components/schemas/SlotFate.Unknown"}
+        - {$ref: "#/components/schemas/SlotFate.Beside"}
       discriminator:
         propertyName: type
         mapping:
           included: "#/components/schemas/SlotFate.Included"
           excluded: "#/components/schemas/SlotFate.Excluded"
           unknown: "#/components/schemas/SlotFate.Unknown"
+          beside: "#/components/schemas/SlotFate.Beside"
+    SlotFate.Beside:
+      type: object
+      required: [type, fate]
+      properties:
+        type: {type: string, enum: [beside]}
+        fate: {type: integer}
     SlotFate.Excluded:
       type: object
       required: [type]

@@ -1,5 +1,10 @@
 package gavel.node.api;
 
+import gavel.protocol.api.Answers;
+import java.util.function.Function;
+import gavel.protocol.api.Reason;
+import gavel.protocol.api.Replies;
+import gavel.protocol.tally.SlotFate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -155,6 +160,19 @@ class ConfidentialTest {
         assertThat(fates).noneMatch(fate -> namesALoser(Wire.encode(((Fate.Revealed) fate).proof())));
     }
 
+    @Test
+    void rowsOnOnePageTravelTogetherAndAreKeptApart() throws Exception {
+        String owner = losers.getLast();
+        byte[] reply = call(1, Urls.fates(auction) + "?grouped=1", Optional.of(Wire.concat(slots(owner).toArray())), pass(key(owner), Duration.ZERO)).body();
+
+        List<SlotFate> said = Wire.decode(Replies.Fates.class, reply).fates();
+        assertThat(said.getLast()).isEqualTo(new SlotFate.Beside(0));
+        assertThat(((SlotFate.Included) said.getFirst()).proof().page().page().slots()).isEqualTo(slots(owner));
+        assertThat(client.reader().as(key(owner)).fates(summary, 1, slots(owner)).join())
+                .flatMap(fate -> ((Fate.Revealed) fate).proof().rowsUnder(summary).keySet())
+                .isEqualTo(slots(owner));
+    }
+
     /** The askers know far more than they could: the losers' slots, and where their batches are. */
     @Test
     void noRouteNamesALoserToAStrangerOrARival() throws Exception {
@@ -191,7 +209,7 @@ class ConfidentialTest {
             byte[] question = Wire.encode(EntryQuestion.sign(
                     cluster, auction, key(rival), new EntryQuestion.Body(1, false, true, 0, everyGroup, new byte[0])));
             for (OpenApi.Operation operation : OpenApi.operations()) {
-                String url = operation.url(values) + "&lane=" + batch.lane();
+                String url = operation.url(values) + "&grouped=1&lane=" + batch.lane();
                 Optional<byte[]> body = Optional.of(operation.id().equals("ownEntries") ? question : slots)
                         .filter(_ -> operation.method().equals("post"));
                 if (namesALoser(call(shard, url, body, pass(LocalRoster.EXCHANGE, Duration.ZERO))
@@ -228,6 +246,24 @@ class ConfidentialTest {
                         "entries", "receipts", "own-entries", "lots", ":lot", "bulletin", "result", "end", "listing");
         assertThat(new Route(HttpMethod.GET, "/new", Request::replyEmpty).audience())
                 .isEqualTo(Access.Audience.EXCHANGE);
+    }
+
+    @Test
+    void aForgerDoesNotLearnThatAnAccountHasMetItsAllowance() throws Exception {
+        Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
+        MarketRules rules = client.reader().listing(auction).join().market();
+        Listing open = new Listing("open", Times.nowNs() + Duration.ofHours(1).toNanos(), rules, List.of(Listing.Lot.named("lot")));
+        exchange.order(new Instruction.Allow(List.of(new Instruction.Allowance(rival, 0)))).join();
+        exchange.list(open, List.of(Money.ZERO)).join();
+        Bidding bidding = client.bidding(open.id(cluster), open.closeNs(), 0);
+        Entries real = seal(bidding, rival, new Bid(0, 1, 0));
+        Function<Entries, Optional<Reason>> refusal = entry -> bidding.post(1, entry).join().answers().getFirst() instanceof Answers.Refused refused ? Optional.of(refused.reason()) : Optional.empty();
+        LocalRoster.await("it is refused", () -> refusal.apply(real).equals(Optional.of(Reason.TOO_MANY_BIDS)));
+
+        byte[] forged = real.bytes().clone();
+        forged[Entries.LINE_AT]++;
+
+        assertThat(refusal.apply(new Entries(forged))).contains(Reason.BAD_SIGNATURE);
     }
 
     @Test
@@ -347,10 +383,9 @@ class ConfidentialTest {
         return name;
     }
 
-    private static void bid(Listing listing, String account, Bid... bids) {
+    private static Entries seal(Bidding bidding, String account, Bid... bids) {
         int shard = cluster.shardOf(account);
-        Bidding bidding = client.bidding(auction, listing.closeNs(), shard);
-        Entries sealed = bidding.sealer()
+        return bidding.sealer()
                 .seal(
                         IntStream.range(0, bids.length)
                                 .mapToObj(at -> Sealer.Value.bid(
@@ -364,6 +399,12 @@ class ConfidentialTest {
                                         .withMegawatts(bids[at].mw))
                                 .toList(),
                         RANDOM);
+}
+
+    private static void bid(Listing listing, String account, Bid... bids) {
+        int shard = cluster.shardOf(account);
+        Bidding bidding = client.bidding(auction, listing.closeNs(), shard);
+        Entries sealed = seal(bidding, account, bids);
         entries.put(account, sealed);
         for (Fate fate : Futures.all(bidding.send(sealed)).join()) {
             batches.put(shard, ((Fate.Acknowledged) fate).receipt().next().header());

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.Set;
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Added;
@@ -51,6 +52,10 @@ public record Page(
         /** Those whose fate it is. */
         public Stream<Digest> slots() {
             return Stream.concat(Stream.of(slot), set.flatMap(Membership::commit).stream());
+        }
+
+        boolean isFateOfAny(Set<Digest> slots) {
+            return slots.contains(slot) || set.flatMap(Membership::commit).filter(slots::contains).isPresent();
         }
     }
 

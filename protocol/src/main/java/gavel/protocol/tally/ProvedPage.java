@@ -1,5 +1,9 @@
 package gavel.protocol.tally;
 
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
 import gavel.protocol.bid.Amounts;
 import gavel.wire.Added;
 import gavel.wire.Digest;
@@ -37,12 +41,12 @@ public record ProvedPage(
     public record Verdict(int quantity, int filled, Status status) {}
 
     /**
-     * What {@link SaltedRows} needs to hash a page, or an <em>extract</em>, which is one row of a page.
+     * What {@link SaltedRows} needs to hash a page, or an <em>extract</em>, which is some of its rows.
      *
-     * @param secret the page's, or in an extract the row's
+     * @param secrets the page's one, or in an extract each row's
      * @param leaves in an extract, those of all the rows on its page
      */
-    public record Salt(Digest secret, Optional<byte[]> leaves) {
+    public record Salt(List<Digest> secrets, Optional<byte[]> leaves) {
         public Salt {
             if (leaves.isPresent() && leaves.get().length != SaltedRows.LEAVES_BYTES) {
                 throw new IllegalArgumentException("an extract has " + Page.ROWS + " leaves");
@@ -56,7 +60,7 @@ public record ProvedPage(
 
         @Override
         public int hashCode() {
-            return secret.hashCode();
+            return secrets.hashCode();
         }
     }
 
@@ -80,8 +84,8 @@ public record ProvedPage(
                 && (page.rows().size() > Page.ROWS || page.bulletin().isPresent())) {
             throw new IllegalArgumentException("a salted page has nothing but rows, and at most " + Page.ROWS);
         }
-        if (salt.flatMap(Salt::leaves).isPresent() && page.rows().size() != 1) {
-            throw new IllegalArgumentException("an extract has one row");
+        if (salt.isPresent() && salt.get().secrets().size() != (salt.get().leaves().isPresent() ? page.rows().size() : 1)) {
+            throw new IllegalArgumentException("a page has one secret, and an extract one for each row");
         }
     }
 
@@ -94,7 +98,7 @@ public record ProvedPage(
         return salt.flatMap(Salt::leaves).isEmpty() && hasRowsUnder(trusted);
     }
 
-    /** The same for a page or an extract. Of an extract's page, only the shard, the lot and the row are proved. */
+    /** The same for a page or an extract. Of an extract's page, only the shard, the lot and the rows are proved. */
     boolean hasRowsUnder(Summary trusted) {
         return page.shard() >= 0
                 && page.shard() < trusted.revealed().size()
@@ -102,17 +106,18 @@ public record ProvedPage(
                         .isPresent();
     }
 
-    /** What may be shown to the owner of a slot on this page: in a confidential auction its extract, and otherwise the page. */
-    public ProvedPage proofOf(Digest slot) {
+    /** What may be shown to the owner of these slots: in a confidential auction the extract of their rows, and otherwise the page. */
+    public ProvedPage proofOf(Set<Digest> slots) {
         if (salt.isEmpty()) {
             return this;
         }
-        int row = position(slot).findFirst().orElseThrow();
+        List<Integer> kept = IntStream.range(0, page.rows().size()).filter(at -> page.rows().get(at).isFateOfAny(slots)).boxed().toList();
+        Salt all = salt.filter(it -> it.leaves().isPresent()).orElseGet(() -> SaltedRows.of(this).prove());
         return new ProvedPage(
-                new Page(page.shard(), page.lot(), 0, 1, List.of(page.rows().get(row))),
-                Optional.of(SaltedRows.of(salt.get().secret(), this).prove(row)),
-                Arrays.copyOfRange(amounts, row * Long.BYTES, (row + 1) * Long.BYTES),
-                verdicts.map(all -> Arrays.copyOfRange(all, row * VERDICT_BYTES, (row + 1) * VERDICT_BYTES)),
+                new Page(page.shard(), page.lot(), 0, 0, kept.stream().map(page.rows()::get).toList()),
+                Optional.of(new Salt(kept.stream().map(all.secrets()::get).toList(), all.leaves())),
+                pick(amounts, Long.BYTES, kept),
+                verdicts.map(bytes -> pick(bytes, VERDICT_BYTES, kept)),
                 path);
     }
 
@@ -148,25 +153,31 @@ public record ProvedPage(
         return page.slots().contains(slot);
     }
 
-    /** The slot's row. That of a commit is its set's first. */
-    public Optional<RevealedRow> row(LotResult lot, Digest slot) {
-        return position(slot).mapToObj(at -> rows(lot).get(at)).findFirst();
+    /** Each slot's row. That of a commit is its set's first. */
+    Map<Digest, RevealedRow> bySlot(LotResult lot) {
+        Iterator<RevealedRow> rows = rows(lot).iterator();
+        Map<Digest, RevealedRow> bySlot = new HashMap<>();
+        for (Page.Row row : page.rows()) {
+            RevealedRow revealed = rows.next();
+            row.slots().forEach(slot -> bySlot.putIfAbsent(slot, revealed));
+        }
+        return bySlot;
     }
 
-    private IntStream position(Digest slot) {
-        return IntStream.range(0, page.rows().size())
-                .filter(at -> page.rows().get(at).slots().anyMatch(slot::equals));
+    private static byte[] pick(byte[] bytes, int width, List<Integer> rows) {
+        ByteBuffer picked = ByteBuffer.allocate(rows.size() * width);
+        rows.forEach(row -> picked.put(bytes, row * width, width));
+        return picked.array();
     }
 
     private Optional<Digest> leaf() {
         if (salt.isEmpty()) {
             return Optional.of(Page.leaf(Page.digest(Wire.encode(page)), amounts, verdicts));
         }
-        Digest secret = salt.get().secret();
         return salt.get()
                 .leaves()
-                .map(leaves -> SaltedRows.source(this, secret, leaves))
-                .orElseGet(() -> Optional.of(SaltedRows.of(secret, this).digest()));
+                .map(leaves -> SaltedRows.source(this, salt.get().secrets(), leaves))
+                .orElseGet(() -> Optional.of(SaltedRows.of(this).digest()));
     }
 
     @Override

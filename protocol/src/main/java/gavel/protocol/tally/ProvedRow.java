@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.Map;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.util.Optional;
@@ -13,9 +14,14 @@ public record ProvedRow(ProvedLot lot, ProvedPage page) {
 
     /** The cheap half of {@link #verify}, for a reader that has already verified {@code trusted}. */
     public Optional<RevealedRow> under(Summary trusted, Digest slot) {
+        return Optional.ofNullable(rowsUnder(trusted).get(slot));
+    }
+
+    /** The same for every slot that it proves. */
+    public Map<Digest, RevealedRow> rowsUnder(Summary trusted) {
         if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.hasRowsUnder(trusted)) {
-            return Optional.empty();
-        }
-        return page.row(lot.result(), slot);
+            return Map.of();
+}
+        return page.bySlot(lot.result());
     }
 }

@@ -137,7 +137,7 @@ public final class Revealed {
             ByteBuffer page = rows.encode(run.pages, leaf);
             OpenedPages.Opening opening = run.opening(leaf);
             Optional<ProvedPage.Salt> salt =
-                    paging.standings().salt(leaf).map(secret -> new ProvedPage.Salt(secret, Optional.empty()));
+                    paging.standings().salt(leaf).map(secret -> new ProvedPage.Salt(List.of(secret), Optional.empty()));
             byte[] rest =
                     Wire.encode(new ProvedPage.Rest(salt, opening.amounts(), opening.verdicts(), tree.path(leaf)));
             return ByteBuffer.allocate(page.limit() + rest.length)

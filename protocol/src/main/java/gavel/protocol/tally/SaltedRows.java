@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.List;
 import gavel.protocol.market.RadixOrder;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -50,19 +51,17 @@ final class SaltedRows {
         this.verdicts = verdicts.orElse(PerLot.SILENT);
     }
 
-    /** Of a page that has at most {@link Page#ROWS} rows. */
-    static SaltedRows of(Digest salt, ProvedPage whole) {
+    static SaltedRows of(ProvedPage whole) {
+Digest salt = whole.salt().orElseThrow().secrets().getFirst();
         Page page = whole.page();
         return new SaltedRows(salt, page.lot(), page.number(), page.lotRows(), whole.amounts(), whole.verdicts())
                 .addAll(page);
     }
 
-    /** The digest of the page that has these leaves, if the extract's row is among them. */
-    static Optional<Digest> source(ProvedPage extract, Digest rowSalt, byte[] leaves) {
-        SaltedRows one = new SaltedRows(rowSalt.bytes(), extract.page().lot(), extract.amounts(), extract.verdicts());
-        Digest own = Digest.read(one.addAll(extract.page()).leaves, 0);
-        return IntStream.range(0, Page.ROWS)
-                        .anyMatch(at -> Digest.read(leaves, at * SIZE).equals(own))
+    /** The digest of the page that has these leaves, if the extract's rows are among them. */
+    static Optional<Digest> source(ProvedPage extract, List<Digest> salts, byte[] leaves) {
+        SaltedRows own = new SaltedRows(Wire.concat(salts.toArray()), extract.page().lot(), extract.amounts(), extract.verdicts());
+        return split(leaves).containsAll(split(own.addAll(extract.page()).leaves))
                 ? Optional.of(PAGE.hashRaw(leaves, 0, LEAVES_BYTES))
                 : Optional.empty();
     }
@@ -85,8 +84,13 @@ final class SaltedRows {
         return PAGE.hashRaw(sorted(), 0, LEAVES_BYTES);
     }
 
-    ProvedPage.Salt prove(int row) {
-        return new ProvedPage.Salt(Digest.read(salts, row * SIZE), Optional.of(sorted()));
+    /** Every row's salt, from which an extract takes its own. */
+    ProvedPage.Salt prove() {
+        return new ProvedPage.Salt(split(salts), Optional.of(sorted()));
+    }
+
+    private static List<Digest> split(byte[] bytes) {
+        return IntStream.range(0, bytes.length / SIZE).mapToObj(at -> Digest.read(bytes, at * SIZE)).toList();
     }
 
     private SaltedRows addAll(Page page) {

@@ -14,4 +14,8 @@ public sealed interface SlotFate {
     /** There is no result yet, or this validator does not hold its rows. */
     @Tag(3)
     record Unknown() implements SlotFate {}
+
+    /** The proof of the earlier fate at this position has the slot's row too. Only a reader that asks for it gets this. */
+    @Tag(4)
+    record Beside(int fate) implements SlotFate {}
 }

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.Listing;
@@ -61,7 +62,7 @@ class ConfidentialRowsTest {
     void eachRowIsProvedAloneAsItsPageHasIt() {
         for (ProvedPage page : List.of(pages.getFirst(), pages.getLast())) {
             for (RevealedRow row : page.rows(lot.result())) {
-                ProvedPage extract = Wire.decode(ProvedPage.class, Wire.encode(page.proofOf(row.slot())));
+                ProvedPage extract = Wire.decode(ProvedPage.class, Wire.encode(page.proofOf(Set.of(row.slot()))));
 
                 assertThat(extract.page().slots()).containsExactly(row.slot());
                 assertThat(new ProvedRow(lot, extract).under(lot.summary(), row.slot()))
@@ -74,7 +75,7 @@ class ConfidentialRowsTest {
     void extractsShareNoSaltAndShowNoOrderOrCount() {
         ProvedPage page = pages.getLast();
         List<ProvedPage.Salt> salts = page.page().slots().stream()
-                .map(slot -> page.proofOf(slot).salt().orElseThrow())
+                .map(slot -> page.proofOf(Set.of(slot)).salt().orElseThrow())
                 .toList();
         byte[] bytes = salts.getFirst().leaves().orElseThrow();
         List<Digest> leaves = IntStream.range(0, bytes.length / Digest.SIZE)
@@ -82,9 +83,9 @@ class ConfidentialRowsTest {
                 .toList();
 
         assertThat(salts)
-                .map(ProvedPage.Salt::secret)
+                .flatMap(ProvedPage.Salt::secrets)
                 .doesNotHaveDuplicates()
-                .doesNotContain(page.salt().orElseThrow().secret());
+                .doesNotContain(page.salt().orElseThrow().secrets().getFirst());
         assertThat(salts).hasSizeLessThan(Page.ROWS);
         assertThat(leaves)
                 .hasSize(Page.ROWS)
@@ -95,7 +96,7 @@ class ConfidentialRowsTest {
     @Test
     void noByteOfAnExtractsRowCanChange() {
         Digest slot = pages.getFirst().page().slots().getFirst();
-        ProvedPage extract = pages.getFirst().proofOf(slot);
+        ProvedPage extract = pages.getFirst().proofOf(Set.of(slot));
         RevealedRow row = extract.rows(lot.result()).getFirst();
         byte[] bytes = Wire.encode(extract);
         for (int at = 0; at < bytes.length; at++) {
@@ -111,7 +112,7 @@ class ConfidentialRowsTest {
         Page only = new Page(0, 0, 0, Page.ROWS, first.page().rows());
 
         assertThat(first.isUnder(lot.summary())).isTrue();
-        assertThat(first.proofOf(only.slots().getFirst()).isUnder(lot.summary()))
+        assertThat(first.proofOf(Set.of(only.slots().getFirst())).isUnder(lot.summary()))
                 .isFalse();
         assertThat(new ProvedPage(only, first.salt(), first.amounts(), first.verdicts(), first.path())
                         .isUnder(lot.summary()))
