@@ -1,10 +1,5 @@
 package gavel.client;
 
-import java.util.stream.Gatherers;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Supplier;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.protocol.api.Limits;
@@ -25,12 +20,17 @@ import gavel.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Reads the revealed set under a verified summary. The pages themselves prove that none is missing. */
@@ -90,9 +90,15 @@ record Revealed(Client client, Summary trusted, Credential credential) {
 
     /** For slots that are known to be this shard's. */
     CompletableFuture<List<Fate>> fates(int shard, List<Digest> slots) {
-        return Paging.inRuns(slots.size(), QUESTIONS_AT_ONCE * Limits.SLOTS, (from, to) -> Futures.map(
-                Futures.all(slots.subList(from, to).stream().gather(Gatherers.windowFixed(Limits.SLOTS)).map(some -> someFates(shard, some)).toList()),
-                answers -> answers.stream().flatMap(List::stream).toList()));
+        return Paging.inRuns(
+                slots.size(),
+                QUESTIONS_AT_ONCE * Limits.SLOTS,
+                (from, to) -> Futures.map(
+                        Futures.all(slots.subList(from, to).stream()
+                                .gather(Gatherers.windowFixed(Limits.SLOTS))
+                                .map(some -> someFates(shard, some))
+                                .toList()),
+                        answers -> answers.stream().flatMap(List::stream).toList()));
     }
 
     /** A slot does not show its shard, so one that the likely shard lacks is looked for in each other. */
@@ -140,7 +146,8 @@ record Revealed(Client client, Summary trusted, Credential credential) {
 
     private <T> CompletableFuture<T> askFates(
             int shard, List<Digest> slots, Function<Inquiry<List<Fate>>, CompletableFuture<T>> settle) {
-        Call call = Call.post(Urls.fates(trusted.auction()) + "?grouped=1&shard=" + shard, Wire.concat(slots.toArray()));
+        Call call =
+                Call.post(Urls.fates(trusted.auction()) + "?grouped=1&shard=" + shard, Wire.concat(slots.toArray()));
         return credential.show(
                 client,
                 call,
@@ -157,13 +164,19 @@ record Revealed(Client client, Summary trusted, Credential credential) {
             SlotFate fate = said.fates().get(fates.size());
             if (fate instanceof SlotFate.Included(ProvedRow proof)) {
                 // A proof may be handed to others, so each keeps only its own confidential row.
-                proof.rowsUnder(trusted).forEach((its, row) -> proved.put(its,
-                        () -> new Fate.Revealed(row, new ProvedRow(proof.lot(), proof.page().proofOf(Set.of(its))))));
+                proof.rowsUnder(trusted)
+                        .forEach((its, row) -> proved.put(
+                                its,
+                                () -> new Fate.Revealed(
+                                        row,
+                                        new ProvedRow(proof.lot(), proof.page().proofOf(Set.of(its))))));
             }
             fates.add(
                     switch (fate) {
                         case SlotFate.Included _, SlotFate.Beside _ ->
-                            Optional.ofNullable(proved.get(slot)).orElseThrow(() -> new MalformedException("its row does not verify")).get();
+                            Optional.ofNullable(proved.get(slot))
+                                    .orElseThrow(() -> new MalformedException("its row does not verify"))
+                                    .get();
                         case SlotFate.Excluded _ -> new Fate.Excluded();
                         case SlotFate.Unknown _ -> throw new MalformedException("it does not hold the rows yet");
                     });

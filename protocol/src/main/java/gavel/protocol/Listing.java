@@ -22,7 +22,10 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
     public static final int MAX_LOTS = 50_000;
 
     /** The same if any lot has a {@link Product}. Such lots are larger, and the listing and the result must each fit one message. */
-    public static final int MAX_LOTS_WITH_PRODUCTS = 18_000;
+    public static final int MAX_LOTS_WITH_PRODUCTS = 28_000;
+
+    /** The most divisible lots times shards. A result has a number for each, and its settlement must fit a block. */
+    public static final int MAX_MARGINS = 1_000_000;
 
     private static final Domain ID = new Domain("auction");
 

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.Comparator;
 import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Futures;
@@ -14,6 +13,7 @@ import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -117,8 +117,8 @@ final class Sender {
     void lookUpRows(Supplier<Summary> result, Keys keys, Progress progress) {
         List<Word> open = stores.look(() -> store.words().all().stream()
                 .filter(word -> word.revealed.isEmpty() && !word.excluded)
-// Rows that are asked for together share their page's proof.
-.sorted(Comparator.comparing(word -> word.id.lot()))
+                // Rows that are asked for together share their page's proof.
+                .sorted(Comparator.comparing(word -> word.id.lot()))
                 .toList());
         if (!open.isEmpty()) {
             Summary summary = result.get();

@@ -153,8 +153,8 @@ public final class Admission {
                                 : Optional.empty())
                         .or(() -> allotment
                                 .earlyObjection(source.account(), entry, slot)
-// It would tell a forger that the account bids.
-.filter(_ -> !auction.get().listing().isConfidential())
+                                // It would tell a forger that the account bids.
+                                .filter(_ -> !auction.get().listing().isConfidential())
                                 .flatMap(Obstacle::of))
                         .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival, hadTheirTurn));
             }

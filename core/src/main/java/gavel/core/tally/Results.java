@@ -1,9 +1,5 @@
 package gavel.core.tally;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import gavel.core.host.Archived;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
@@ -17,11 +13,15 @@ import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -110,7 +110,8 @@ public final class Results {
             if (!proved.containsKey(slot) && rows.get().find(slot).orElse(null) instanceof ProvedPage page) {
                 SlotFate beside = new SlotFate.Beside(fates.size());
                 page.page().slots().stream().filter(asked::contains).forEach(other -> proved.put(other, beside));
-                fates.add(new SlotFate.Included(new ProvedRow(published.orElseThrow().lot(page.page().lot()), page.proofOf(asked))));
+                fates.add(new SlotFate.Included(
+                        new ProvedRow(published.orElseThrow().lot(page.page().lot()), page.proofOf(asked))));
             } else {
                 fates.add(proved.getOrDefault(slot, new SlotFate.Excluded()));
             }

@@ -67,16 +67,27 @@ final class Access {
 
     /** Gives {@code step}, on any thread, the test of whether the reader may see the rows that name an account. */
     void viewer(Request request, Consumer<Predicate<String>> step) {
-        unlessPublic(request, () -> step.accept(_ -> true), (pass, _) -> verify(request, pass, Pass.LIFE, () -> withLedger(request, () -> {
-            if (isExchange(pass)) {
-                step.accept(_ -> true);
-                return;
-            }
-            refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
-            String own = backend.ledger().account(pass.key()).orElseThrow().name();
-            // A row with no name has no amount either. It may be the reader's, under a key that this auction does not take.
-            step.accept(account -> account.equals(own) || account.isEmpty());
-        })));
+        unlessPublic(
+                request,
+                () -> step.accept(_ -> true),
+                (pass, _) -> verify(
+                        request,
+                        pass,
+                        Pass.LIFE,
+                        () -> withLedger(request, () -> {
+                            if (isExchange(pass)) {
+                                step.accept(_ -> true);
+                                return;
+                            }
+                            refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
+                            String own = backend.ledger()
+                                    .account(pass.key())
+                                    .orElseThrow()
+                                    .name();
+                            // A row with no name has no amount either. It may be the reader's, under a key that this
+                            // auction does not take.
+                            step.accept(account -> account.equals(own) || account.isEmpty());
+                        })));
     }
 
     private void asAuditor(Request request, Runnable step) {
@@ -86,7 +97,11 @@ final class Access {
         });
         if (request.namesAuction()) {
             // The longer life is for finishing an export, so it reaches no auction that closed later.
-            unlessPublic(request, step, (pass, terms) -> check.accept(pass, terms.closeNs() <= pass.timeNs() ? Pass.EXPORT_LIFE : Pass.LIFE));
+            unlessPublic(
+                    request,
+                    step,
+                    (pass, terms) ->
+                            check.accept(pass, terms.closeNs() <= pass.timeNs() ? Pass.EXPORT_LIFE : Pass.LIFE));
         } else {
             check.accept(pass(request, ""), Pass.EXPORT_LIFE);
         }
@@ -96,12 +111,16 @@ final class Access {
         String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
         backend.requireHere(name);
         Pass pass = pass(request, "");
-        verify(request, pass, Pass.LIFE, () -> withLedger(request, () -> {
-            if (!isExchange(pass)) {
-                refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
-            }
-            step.run();
-        }));
+        verify(
+                request,
+                pass,
+                Pass.LIFE,
+                () -> withLedger(request, () -> {
+                    if (!isExchange(pass)) {
+                        refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
+                    }
+                    step.run();
+                }));
     }
 
     private void asExchange(Request request, Runnable step) {

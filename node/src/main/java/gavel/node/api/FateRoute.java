@@ -1,7 +1,7 @@
 package gavel.node.api;
 
-import gavel.core.tally.Results;
 import gavel.core.tally.OtherShards.Finding;
+import gavel.core.tally.Results;
 import gavel.node.net.FairQueue;
 import gavel.protocol.api.Replies;
 import gavel.protocol.tally.ProvedRow;
@@ -45,7 +45,7 @@ final class FateRoute {
         if (named.isPresent() && named.get() != backend.validator().self().shard()) {
             throw wrongShard(named.get());
         }
-boolean grouped = request.number("grouped", 1).orElse(0) == 1;
+        boolean grouped = request.number("grouped", 1).orElse(0) == 1;
         boolean isTheirShard = named.isPresent() || shards == 1;
         backend.quickly(request, () -> {
             backend.requireUnarchived(auction);
@@ -53,7 +53,8 @@ boolean grouped = request.number("grouped", 1).orElse(0) == 1;
                 reply(request, Collections.nCopies(slots.size(), new SlotFate.Unknown()));
             } else {
                 access.viewer(
-                        request, maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, grouped, maySee)));
+                        request,
+                        maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, grouped, maySee)));
             }
         });
     }
@@ -94,8 +95,9 @@ boolean grouped = request.number("grouped", 1).orElse(0) == 1;
     private List<SlotFate> fates(Digest auction, List<Digest> slots, boolean grouped, Predicate<String> maySee) {
         backend.requireUnarchived(auction);
         Results results = backend.validator().results();
-List<SlotFate> fates = grouped ? results.fates(auction, slots) : slots.stream().map(slot -> results.fate(auction, slot))
-                .toList();
+        List<SlotFate> fates = grouped
+                ? results.fates(auction, slots)
+                : slots.stream().map(slot -> results.fate(auction, slot)).toList();
         for (SlotFate fate : fates) {
             if (fate instanceof SlotFate.Included(ProvedRow proof)
                     && !proof.page().page().rows().stream().allMatch(row -> maySee.test(row.account()))) {

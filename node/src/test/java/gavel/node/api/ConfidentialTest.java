@@ -1,10 +1,5 @@
 package gavel.node.api;
 
-import gavel.protocol.api.Answers;
-import java.util.function.Function;
-import gavel.protocol.api.Reason;
-import gavel.protocol.api.Replies;
-import gavel.protocol.tally.SlotFate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,8 +22,11 @@ import gavel.node.Node;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Pass;
+import gavel.protocol.api.Reason;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -46,6 +44,7 @@ import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
 import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.ProvedLot;
+import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Status;
 import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
@@ -72,6 +71,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -163,13 +163,23 @@ class ConfidentialTest {
     @Test
     void rowsOnOnePageTravelTogetherAndAreKeptApart() throws Exception {
         String owner = losers.getLast();
-        byte[] reply = call(1, Urls.fates(auction) + "?grouped=1", Optional.of(Wire.concat(slots(owner).toArray())), pass(key(owner), Duration.ZERO)).body();
+        byte[] reply = call(
+                        1,
+                        Urls.fates(auction) + "?grouped=1",
+                        Optional.of(Wire.concat(slots(owner).toArray())),
+                        pass(key(owner), Duration.ZERO))
+                .body();
 
         List<SlotFate> said = Wire.decode(Replies.Fates.class, reply).fates();
         assertThat(said.getLast()).isEqualTo(new SlotFate.Beside(0));
-        assertThat(((SlotFate.Included) said.getFirst()).proof().page().page().slots()).isEqualTo(slots(owner));
-        assertThat(client.reader().as(key(owner)).fates(summary, 1, slots(owner)).join())
-                .flatMap(fate -> ((Fate.Revealed) fate).proof().rowsUnder(summary).keySet())
+        assertThat(((SlotFate.Included) said.getFirst()).proof().page().page().slots())
+                .isEqualTo(slots(owner));
+        assertThat(client.reader()
+                        .as(key(owner))
+                        .fates(summary, 1, slots(owner))
+                        .join())
+                .flatMap(fate ->
+                        ((Fate.Revealed) fate).proof().rowsUnder(summary).keySet())
                 .isEqualTo(slots(owner));
     }
 
@@ -252,12 +262,17 @@ class ConfidentialTest {
     void aForgerDoesNotLearnThatAnAccountHasMetItsAllowance() throws Exception {
         Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
         MarketRules rules = client.reader().listing(auction).join().market();
-        Listing open = new Listing("open", Times.nowNs() + Duration.ofHours(1).toNanos(), rules, List.of(Listing.Lot.named("lot")));
-        exchange.order(new Instruction.Allow(List.of(new Instruction.Allowance(rival, 0)))).join();
+        Listing open = new Listing(
+                "open", Times.nowNs() + Duration.ofHours(1).toNanos(), rules, List.of(Listing.Lot.named("lot")));
+        exchange.order(new Instruction.Allow(List.of(new Instruction.Allowance(rival, 0))))
+                .join();
         exchange.list(open, List.of(Money.ZERO)).join();
         Bidding bidding = client.bidding(open.id(cluster), open.closeNs(), 0);
         Entries real = seal(bidding, rival, new Bid(0, 1, 0));
-        Function<Entries, Optional<Reason>> refusal = entry -> bidding.post(1, entry).join().answers().getFirst() instanceof Answers.Refused refused ? Optional.of(refused.reason()) : Optional.empty();
+        Function<Entries, Optional<Reason>> refusal =
+                entry -> bidding.post(1, entry).join().answers().getFirst() instanceof Answers.Refused refused
+                        ? Optional.of(refused.reason())
+                        : Optional.empty();
         LocalRoster.await("it is refused", () -> refusal.apply(real).equals(Optional.of(Reason.TOO_MANY_BIDS)));
 
         byte[] forged = real.bytes().clone();
@@ -399,7 +414,7 @@ class ConfidentialTest {
                                         .withMegawatts(bids[at].mw))
                                 .toList(),
                         RANDOM);
-}
+    }
 
     private static void bid(Listing listing, String account, Bid... bids) {
         int shard = cluster.shardOf(account);

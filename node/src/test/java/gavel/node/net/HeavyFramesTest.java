@@ -174,7 +174,8 @@ class HeavyFramesTest {
         List<Instruction.ListAuction> listings = Stream.of(lots, divisible)
                 .map(some -> new Instruction.ListAuction(new Listing(name, 1, some), nCopies(some.size(), reserve)))
                 .toList();
-        LotResult.Cleared cleared = new LotResult.Cleared(1, 1, Optional.of(Money.MAX), nCopies(Roster.MAX_SHARDS, 1));
+        LotResult.Cleared cleared = new LotResult.Cleared(
+                1, 1, Optional.of(Money.MAX), nCopies(Math.ceilDiv(Listing.MAX_MARGINS, divisible.size()), 1));
         LotResult shared = new LotResult(
                 name, Optional.empty(), Optional.of(Money.MAX), 1, Optional.of(cleared), Optional.empty());
         long forTheRest = 1 << 20;

@@ -13,8 +13,6 @@ import java.util.stream.Stream;
 
 /** What each of the exchange's orders would do to a ledger as it is now. Nothing changes until a ruling's effect is run. */
 final class OrderRules {
-    /** A result has a number for each divisible lot and shard, and its settlement must fit a block. */
-    private static final int MAX_MARGINS = 1_000_000;
 
     private final Ledger ledger;
     private final Cluster cluster;
@@ -146,7 +144,8 @@ final class OrderRules {
         RefusedException.unless(hasLines || auctions.linesAt() == 0, Refusal.RETIRED, name);
         long divisible =
                 terms.listing().lots().stream().filter(Listing.Lot::isDivisible).count();
-        RefusedException.unless(divisible * cluster.shards() <= MAX_MARGINS, Refusal.TOO_MANY_DIVISIBLE_LOTS, name);
+        RefusedException.unless(
+                divisible * cluster.shards() <= Listing.MAX_MARGINS, Refusal.TOO_MANY_DIVISIBLE_LOTS, name);
         // Traders carry bids over between listings of one name, and cannot read an earlier cluster's.
         RefusedException.unless(!hasLines || succession.knowsNames(), Refusal.NAMES_UNKNOWN, "");
         RefusedException.unless(!hasLines || !succession.hasName(name), Refusal.INHERITED_NAME, name);

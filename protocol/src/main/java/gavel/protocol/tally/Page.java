@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.Set;
 import gavel.protocol.Money;
 import gavel.protocol.lane.Rank;
 import gavel.wire.Added;
@@ -9,6 +8,7 @@ import gavel.wire.Domain;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -55,7 +55,8 @@ public record Page(
         }
 
         boolean isFateOfAny(Set<Digest> slots) {
-            return slots.contains(slot) || set.flatMap(Membership::commit).filter(slots::contains).isPresent();
+            return slots.contains(slot)
+                    || set.flatMap(Membership::commit).filter(slots::contains).isPresent();
         }
     }
 

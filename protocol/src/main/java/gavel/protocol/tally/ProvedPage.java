@@ -1,9 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.Set;
 import gavel.protocol.bid.Amounts;
 import gavel.wire.Added;
 import gavel.wire.Digest;
@@ -12,8 +8,12 @@ import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -84,7 +84,9 @@ public record ProvedPage(
                 && (page.rows().size() > Page.ROWS || page.bulletin().isPresent())) {
             throw new IllegalArgumentException("a salted page has nothing but rows, and at most " + Page.ROWS);
         }
-        if (salt.isPresent() && salt.get().secrets().size() != (salt.get().leaves().isPresent() ? page.rows().size() : 1)) {
+        if (salt.isPresent()
+                && salt.get().secrets().size()
+                        != (salt.get().leaves().isPresent() ? page.rows().size() : 1)) {
             throw new IllegalArgumentException("a page has one secret, and an extract one for each row");
         }
     }
@@ -111,10 +113,19 @@ public record ProvedPage(
         if (salt.isEmpty()) {
             return this;
         }
-        List<Integer> kept = IntStream.range(0, page.rows().size()).filter(at -> page.rows().get(at).isFateOfAny(slots)).boxed().toList();
-        Salt all = salt.filter(it -> it.leaves().isPresent()).orElseGet(() -> SaltedRows.of(this).prove());
+        List<Integer> kept = IntStream.range(0, page.rows().size())
+                .filter(at -> page.rows().get(at).isFateOfAny(slots))
+                .boxed()
+                .toList();
+        Salt all = salt.filter(it -> it.leaves().isPresent())
+                .orElseGet(() -> SaltedRows.of(this).prove());
         return new ProvedPage(
-                new Page(page.shard(), page.lot(), 0, 0, kept.stream().map(page.rows()::get).toList()),
+                new Page(
+                        page.shard(),
+                        page.lot(),
+                        0,
+                        0,
+                        kept.stream().map(page.rows()::get).toList()),
                 Optional.of(new Salt(kept.stream().map(all.secrets()::get).toList(), all.leaves())),
                 pick(amounts, Long.BYTES, kept),
                 verdicts.map(bytes -> pick(bytes, VERDICT_BYTES, kept)),

@@ -1,8 +1,8 @@
 package gavel.protocol.tally;
 
-import java.util.Map;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
+import java.util.Map;
 import java.util.Optional;
 
 /** Proof of what became of a slot. For an entry in a lane's last batch, it is the receipt. */
@@ -21,7 +21,7 @@ public record ProvedRow(ProvedLot lot, ProvedPage page) {
     public Map<Digest, RevealedRow> rowsUnder(Summary trusted) {
         if (!lot.isUnder(trusted) || page.page().lot() != lot.lot() || !page.hasRowsUnder(trusted)) {
             return Map.of();
-}
+        }
         return page.bySlot(lot.result());
     }
 }

@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.List;
 import gavel.protocol.market.RadixOrder;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -8,6 +7,7 @@ import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import javax.crypto.Cipher;
@@ -52,7 +52,7 @@ final class SaltedRows {
     }
 
     static SaltedRows of(ProvedPage whole) {
-Digest salt = whole.salt().orElseThrow().secrets().getFirst();
+        Digest salt = whole.salt().orElseThrow().secrets().getFirst();
         Page page = whole.page();
         return new SaltedRows(salt, page.lot(), page.number(), page.lotRows(), whole.amounts(), whole.verdicts())
                 .addAll(page);
@@ -60,7 +60,8 @@ Digest salt = whole.salt().orElseThrow().secrets().getFirst();
 
     /** The digest of the page that has these leaves, if the extract's rows are among them. */
     static Optional<Digest> source(ProvedPage extract, List<Digest> salts, byte[] leaves) {
-        SaltedRows own = new SaltedRows(Wire.concat(salts.toArray()), extract.page().lot(), extract.amounts(), extract.verdicts());
+        SaltedRows own = new SaltedRows(
+                Wire.concat(salts.toArray()), extract.page().lot(), extract.amounts(), extract.verdicts());
         return split(leaves).containsAll(split(own.addAll(extract.page()).leaves))
                 ? Optional.of(PAGE.hashRaw(leaves, 0, LEAVES_BYTES))
                 : Optional.empty();
@@ -90,7 +91,9 @@ Digest salt = whole.salt().orElseThrow().secrets().getFirst();
     }
 
     private static List<Digest> split(byte[] bytes) {
-        return IntStream.range(0, bytes.length / SIZE).mapToObj(at -> Digest.read(bytes, at * SIZE)).toList();
+        return IntStream.range(0, bytes.length / SIZE)
+                .mapToObj(at -> Digest.read(bytes, at * SIZE))
+                .toList();
     }
 
     private SaltedRows addAll(Page page) {

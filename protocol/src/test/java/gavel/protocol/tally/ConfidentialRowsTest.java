@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.Listing;
@@ -14,6 +13,7 @@ import gavel.wire.Wire;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

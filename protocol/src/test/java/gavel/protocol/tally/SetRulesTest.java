@@ -136,9 +136,16 @@ class SetRulesTest {
         Digest slot = commit.entry.slot();
         Revealed whole = reveal(List.of(second, first, commit));
         assertThat(whole.slots(0)).contains(slot).isEqualTo(whole.page(0).page().slots());
-        assertThat(whole.page(whole.leafOf(slot).orElseThrow())
-                        .bySlot(day.result(whole).lots().getFirst()).entrySet().stream().filter(row -> row.getKey().equals(slot)).map(Map.Entry::getValue).findAny()
-                        .map(RevealedRow::slot))
+        assertThat(
+                        whole
+                                .page(whole.leafOf(slot).orElseThrow())
+                                .bySlot(day.result(whole).lots().getFirst())
+                                .entrySet()
+                                .stream()
+                                .filter(row -> row.getKey().equals(slot))
+                                .map(Map.Entry::getValue)
+                                .findAny()
+                                .map(RevealedRow::slot))
                 .contains(first.entry.slot());
         assertThat(reveal(List.of(first, commit)).leafOf(slot)).isEmpty();
         assertThat(reveal(List.of(first, second, commit.forged())).leafOf(slot)).isEmpty();

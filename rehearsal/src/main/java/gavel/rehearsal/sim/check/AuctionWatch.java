@@ -182,7 +182,8 @@ public final class AuctionWatch {
                         () -> machine + " says " + fate + " of " + bid + ", whose row is " + row);
                 if (sale.listing().isConfidential() && fate instanceof SlotFate.Included(var proof)) {
                     ANSWERS_VERIFY.require(
-                            proof.page().salt().flatMap(ProvedPage.Salt::leaves).isPresent() && proof.page().page().rows().size() == 1,
+                            proof.page().salt().flatMap(ProvedPage.Salt::leaves).isPresent()
+                                    && proof.page().page().rows().size() == 1,
                             () -> machine + " proves " + bid + " with more than its own row");
                 }
             }
