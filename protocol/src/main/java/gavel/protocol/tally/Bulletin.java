@@ -27,7 +27,7 @@ public record Bulletin(List<String> winners, List<Step> curve) {
     /** About as many as a page of rows has. */
     private static final int PAGE_BYTES = 6 << 10;
 
-    /** @param quantity the MW that are asked for at exactly this price. On a lot that is sold whole, it is the number of bids */
+    /** The MW that are asked for at exactly this price, or on a lot that is sold whole, the number of bids. */
     public record Step(Money price, long quantity) {}
 
     /** What one page has of a bulletin's encoding. */
