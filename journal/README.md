@@ -91,6 +91,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
+| [The promises of 4.0.0](promise-check-4.md) | an outside check under faults, which found two wrong answers |
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Designs that ticks and the client's policy replaced** | |
