@@ -11,7 +11,7 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Endorsement;
 import gavel.protocol.opening.Form;
-import gavel.protocol.opening.OpenedHeads;
+import gavel.protocol.opening.OpenedBundle;
 import gavel.protocol.opening.Places;
 import gavel.protocol.opening.Testimony;
 import gavel.protocol.quorum.Vote;
@@ -130,33 +130,48 @@ public sealed interface OpeningMessage extends Message {
     @Tag(99)
     record WantRelease(Digest auction) implements OpeningMessage {}
 
-    /** K for each valid head of a chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
-    @Tag(100)
-    record Keys(Digest auction, ChunkId chunk, Elements keys) implements OfChunk {
-        public Keys {
-            ChunkId.requireFits(keys);
+    /** About a few chunks, since with links one has too few heads to be worth a message. It is filed under the first. */
+    sealed interface OfBundle extends OfChunk {
+        List<ChunkId> chunks();
+
+        @Override
+        default ChunkId chunk() {
+            return chunks().getFirst();
         }
 
         @Override
-        public Form form() {
+        default Form form() {
             return Form.PLAIN;
         }
     }
 
-    /** A witness's signature on the amounts that it knows the chunk to open to. */
-    @Tag(101)
-    record Witnessed(Digest auction, ChunkId chunk, Signature endorsement) implements OpeningMessage {}
+    /** K for each valid head of each chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
+    @Tag(100)
+    record Keys(Digest auction, List<ChunkId> chunks, List<Elements> keys) implements OfBundle {
+        public Keys {
+            chunks = OpenedBundle.bounded(chunks, keys.size());
+            ChunkId.requireFits(keys.toArray(Elements[]::new));
+        }
+    }
 
-    /** What a chunk's heads open to, signed by so many witnesses that one is honest. */
+    /** A witness's signature on the amounts that it knows those chunks to open to. */
+    @Tag(101)
+    record Witnessed(Digest auction, List<ChunkId> chunks, Signature endorsement) implements OpeningMessage {
+        public Witnessed {
+            chunks = OpenedBundle.bounded(chunks, chunks.size());
+        }
+    }
+
+    /** Those amounts, signed by so many witnesses that one is honest. */
     @Tag(102)
-    record Unsealed(Digest auction, ChunkId chunk, OpenedHeads heads, List<Endorsement> witnesses) implements OfChunk {
+    record Unsealed(Digest auction, OpenedBundle opened, List<Endorsement> witnesses) implements OfBundle {
         public Unsealed {
             witnesses = Endorsement.bounded(witnesses);
         }
 
         @Override
-        public Form form() {
-            return Form.PLAIN;
+        public List<ChunkId> chunks() {
+            return opened.chunks();
         }
     }
 

@@ -146,12 +146,13 @@ final class CombinationStore {
         Optional<KeyCheck> keyCheck = state.confirmed(
                         whole.combination().skips(), whole.combination().claim())
                 .flatMap(Offer::keyCheck);
-        return state.advancingJob(() -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
-            verified.ifPresentOrElse(
-                    next -> keep(state, sender, whole, next),
-                    () -> parts.peers().caught(sender));
-            review.accept(state);
-        });
+        return ChunkState.advancingJob(
+                List.of(state), () -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
+                    verified.ifPresentOrElse(
+                            next -> keep(state, sender, whole, next),
+                            () -> parts.peers().caught(sender));
+                    review.accept(state);
+                });
     }
 
     /** Whether it has the right positions, every blind in it is in the log here, and none is known to be wrong. */

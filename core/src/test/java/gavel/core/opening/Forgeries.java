@@ -5,6 +5,7 @@ import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
 import gavel.protocol.bid.Content;
 import gavel.protocol.opening.Combination;
+import gavel.protocol.opening.OpenedBundle;
 import gavel.protocol.opening.OpenedHeads;
 import java.util.Collections;
 import java.util.Optional;
@@ -30,7 +31,12 @@ final class Forgeries {
         return new Claim(claim.key(), wrong(claim.elements()));
     }
 
-    static OpenedHeads wrong(OpenedHeads heads) {
+    static OpenedBundle wrong(OpenedBundle right) {
+        return new OpenedBundle(
+                right.chunks(), right.heads().stream().map(Forgeries::wrong).toList());
+    }
+
+    private static OpenedHeads wrong(OpenedHeads heads) {
         return OpenedHeads.of(
                 Collections.nCopies(heads.all().size(), new OpenedHeads.Head(new Content(0, 0), Optional.empty())));
     }

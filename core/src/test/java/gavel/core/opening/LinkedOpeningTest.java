@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.message.OpeningMessage.Ask;
+import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Shared;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.Openings.Sent;
@@ -95,6 +96,15 @@ class LinkedOpeningTest {
         all.living().forEach(Openings.Member::retire);
         all.member(7).start();
         all.assertOpensWithin(ofSeconds(5), 7);
+    }
+
+    @Test
+    void chunksWithFewHeadsShareTheirMessagesAfterTheRelease() {
+        all.crash(6, 7);
+        all.close();
+        all.assertOpensWithin(ofSeconds(2));
+        assertThat(all.sent(Keys.class))
+                .anyMatch(sent -> ((Keys) sent.message()).chunks().size() > 1);
     }
 
     @Test

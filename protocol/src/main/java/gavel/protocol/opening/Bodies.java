@@ -42,6 +42,10 @@ public final class Bodies {
         return ranks.length == combined.size();
     }
 
+    public int validCount() {
+        return ranks.length;
+    }
+
     /** The u of each valid head. */
     public Elements u() {
         ByteBuffer all = ByteBuffer.allocate(ranks.length * Element.SIZE);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A fixed run of positions in one lane, or among the reserves. The last chunk of each ends early, at the cut or at the
@@ -40,9 +41,9 @@ public record ChunkId(Optional<LaneId> lane, int index) implements Comparable<Ch
         return ids;
     }
 
-    public static void requireFits(Elements elements) {
-        if (elements.size() > MAX_SIZE) {
-            throw new IllegalArgumentException("no chunk has " + elements);
+    public static void requireFits(Elements... elements) {
+        if (Stream.of(elements).mapToLong(Elements::size).sum() > MAX_SIZE) {
+            throw new IllegalArgumentException("no chunk has " + List.of(elements));
         }
     }
 
