@@ -17,6 +17,10 @@ sent, and an entry could say only "this line now has this value". The client had
 The rules need two flags in an entry's kind, and no new bytes. A validator keeps 16 more bytes for each bid: its mark, and its place in two chains of lines.
 A book no longer waits for a read, reads before its commit, or is planned twice.
 
+At first only changes in the last 3 s were conditional. Making every unread change so removed that special case, and a price from an outage that ends just before the close now beats
+an unseen earlier one. It also exposed a hole: an unread new bid went above its sender's dated withdrawal, and so above a bid that the withdrawal would have spared. Such a bid is now a *successor*,
+with a condition of its own. Refusing it would have cost one machine's bids in an outage, and letting it lapse with the withdrawal fails when that is never sent.
+
 ## What lost
 
 These were weighed on paper.

@@ -28,6 +28,7 @@ const COMMIT = 3;
 // Flags that are added to a kind.
 const SWEEP = 16;
 const CONDITIONAL = 32;
+const SUCCESSOR = 64;
 const MAX_LOT = 0xffff;
 const LINE_DIGITS = 32;
 
@@ -61,9 +62,11 @@ export interface Header {
   sweeps?: boolean;
   /** In a conditional change, the revision of the bid that its sender saw. */
   seen?: number;
+  /** Whether that is about a new bid, which follows a conditional withdrawal. */
+  successor?: boolean;
 }
 
-const kindOf = (bytes: Uint8Array) => (bytes[KIND_AT] ?? 0) & ~(SWEEP | CONDITIONAL);
+const kindOf = (bytes: Uint8Array) => (bytes[KIND_AT] ?? 0) & ~(SWEEP | CONDITIONAL | SUCCESSOR);
 const has = (bytes: Uint8Array, flag: number) => ((bytes[KIND_AT] ?? 0) & flag) !== 0;
 
 export function lineDigits(line: Line): Hex {
@@ -158,7 +161,11 @@ export function headerOf({ bytes, slot }: Entry): Header {
     mark: bytesToHex(bytes.subarray(MARK_AT, U_AT)),
     tag: bytesToHex(bytes.subarray(TAG_AT, LINE_AT)),
     ...(has(bytes, SWEEP) && { sweeps: true }),
-    ...(has(bytes, CONDITIONAL) && { tag: NO_TAG, seen: Number(fields.getBigUint64(TAG_AT)) }),
+    ...(has(bytes, CONDITIONAL) && {
+      tag: NO_TAG,
+      successor: has(bytes, SUCCESSOR),
+      seen: Number(fields.getBigUint64(TAG_AT)),
+    }),
   };
 }
 

@@ -8,7 +8,7 @@ export type Word = Pick<Header, "lot" | "line" | "revision" | "withdrawal" | "de
   slot: Hex;
   amountCents: bigint | undefined;
   megawatts?: number;
-} & Partial<Pick<Header, "tag" | "mark" | "sweeps" | "seen">>;
+} & Partial<Pick<Header, "tag" | "mark" | "sweeps" | "seen" | "successor">>;
 
 export interface LineValue<W extends Word> {
   /** The line's last word, which is a bid or a withdrawal. */
@@ -56,16 +56,20 @@ function unbrokenRun<W extends Word>(top: W, earlier: W[]): W[] {
 function inEffect<W extends Word>(downwards: W[], sweeps: W[]): W[] {
   let upwards: W[] = [];
   let ended = 0;
+  let broken = 0;
   for (const word of downwards.toReversed()) {
     const before = upwards.at(-1);
     const sweep = sweeps.find((each) => laterFirst(word, each) < 0);
     if (sweep && (!before || laterFirst(sweep, before) < 0)) {
       upwards = [];
       ended = sweep.revision;
+      broken = ended;
     }
     const top = upwards.at(-1);
     const end = top && top.mark !== word.mark ? top.revision : ended;
-    if (end <= (word.seen ?? end)) {
+    if (word.seen === undefined || (word.successor ? broken : end) <= word.seen) {
+      const reprices = top && top.mark === word.mark && !top.withdrawal && !word.withdrawal;
+      broken = reprices || word.seen !== undefined ? broken : word.revision;
       ended = word.withdrawal ? word.revision : end;
       upwards.push(word);
     }

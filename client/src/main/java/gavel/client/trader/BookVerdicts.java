@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  */
 record BookVerdicts(List<Step> steps, View view, Optional<String> unsure) {
     List<Outcome.Row> rows() {
-        return steps.stream().map(this::row).toList();
+        return steps.parallelStream().map(this::row).toList();
     }
 
     /** Bids that the book does not have, as when another machine set its own at the same moment. */

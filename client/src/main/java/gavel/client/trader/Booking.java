@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
@@ -27,7 +28,9 @@ final class Booking {
     private final View view;
     private final Timing timing;
     private final List<Wish> wishes;
-    private final Map<Integer, Step> steps = new TreeMap<>();
+    /** By row. They are most of the work, and are made side by side. */
+    private final Map<Integer, Supplier<Step>> steps = new TreeMap<>();
+
     private final List<Step> withdrawals = new ArrayList<>();
 
     /** A set has one revision, which is known only once every line has been seen. */
@@ -50,6 +53,10 @@ final class Booking {
     void plan() {
         Map<String, List<Integer>> byLot = planner.byLot(wishes);
         view.lots().filter(lot -> planner.unlisted(lot).isEmpty()).forEach(lot -> byLot.putIfAbsent(lot, List.of()));
+        List.copyOf(byLot.entrySet()).parallelStream()
+                .forEach(lot -> lot.getValue()
+                        .forEach(row -> marks[row] =
+                                planner.mark(lot.getKey(), wishes.get(row).reference())));
         byLot.forEach(this::plan);
         if (members.isEmpty()) {
             // A commit needs a member.
@@ -71,14 +78,14 @@ final class Booking {
         if (!timing.timed()) {
             planner.mistake(Optional.empty(), "a book needs the validators' time, which the folder cannot tell");
         }
-        steps.values().forEach(planner::add);
+        steps.values().parallelStream().map(Supplier::get).toList().forEach(planner::add);
         withdrawals.forEach(planner::add);
         Revision revision = Planner.above(latest.stream(), timing.revision());
         members.forEach(member -> planner.copy(member.apply(revision)));
     }
 
     private void plan(String lot, List<Integer> rows) {
-        rows.forEach(row -> marks[row] = planner.mark(lot, wishes.get(row).reference()));
+
         checkReferences(rows);
         Map<Line, Integer> taken = chooseLines(lot, rows);
         Set<Line> lines = new LinkedHashSet<>(taken.keySet());
@@ -182,7 +189,7 @@ final class Booking {
             List<Slip> slips = same.isPresent() ? List.of() : planner.slips(wish, deposit);
             steps.put(
                     row,
-                    Planner.step(action, line, wish.reference(), ask, deposit, slips)
+                    () -> Planner.step(action, line, wish.reference(), ask, deposit, slips)
                             .placedBeside(List.of(), action != Action.PLACE));
         });
     }

@@ -113,7 +113,7 @@ final class Command {
 
     private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, reading, () -> Planner.finishing(auction.setting(reading, given))));
+            var _ = deliver(store(auction, false, () -> Planner.finishing(auction.setting(reading, given))));
         }
     }
 
@@ -139,8 +139,7 @@ final class Command {
             var _ = auction.recall();
         }
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
-        boolean hasBeenRead = auction.canPlan()
-                && auction.look(view -> view.present().lastRead().isPresent());
+        boolean hasBeenRead = auction.canPlan() && auction.hasBeenRead();
         boolean mayGoUnread = isChange(request) || auction.survey.wasEverWhole() || waivesRead();
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
                 ? Survey.await(answer, preview ? LONGER : brief(auction))
@@ -167,7 +166,7 @@ final class Command {
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        return store(auction, reading, () -> plan(auction, request, reading));
+        return store(auction, isChange(request), () -> plan(auction, request, reading));
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
@@ -180,24 +179,37 @@ final class Command {
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(OwnAuction auction, Survey.Reading reading, Supplier<Planner.Planned> planner) {
+    private Stored store(OwnAuction auction, boolean isChange, Supplier<Planner.Planned> planner) {
         auction.sender.collect();
         return auction.store.write(() -> {
+            Unsealed unsealed = auction.store.unsealed(auction);
+            // Only a change keeps to the lots that it names.
+            if (!isChange) {
+                unsealed.seal();
+            }
             Planner.Planned planned = planner.get();
-            Terms terms = auction.store.words().terms().orElseThrow();
+            if (!unsealed.isApartFrom(planned)) {
+                unsealed.seal();
+                planned = planner.get();
+            }
             List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
-            Sealing sealing = auction.trader.sealing(auction.id);
+
             if (planned.together() && !drafts.isEmpty()) {
-                Sealing.Book book = sealing.sealBook(drafts, auction.key(), terms, auction.trader.writeOnly);
+                Terms terms = auction.store.words().terms().orElseThrow();
+                Sealing.Book book = auction.trader
+                        .sealing(auction.id)
+                        .sealBook(drafts, auction.key(), terms, auction.trader.writeOnly);
                 return new Stored(
                         auction,
                         planned,
                         book.members().stream().map(auction.store::add).toList(),
                         Optional.of(book.commit()));
             }
-            List<Fact.Sealed> sealed = sealing.seal(drafts, auction.key(), terms, auction.trader.writeOnly);
-            return new Stored(
-                    auction, planned, sealed.stream().map(auction.store::add).toList(), Optional.empty());
+            List<Word> sealed = unsealed.add(drafts);
+            if (!isChange || planned.spends()) {
+                unsealed.seal();
+            }
+            return new Stored(auction, planned, sealed, Optional.empty());
         });
     }
 
@@ -214,8 +226,12 @@ final class Command {
         OwnAuction auction = stored.auction();
         List<Word> sent = stored.toSend();
         Survey.Reading first = sendAndRead(auction, sent);
-        auction.date(stored.sealed(), first, given);
-        List<Word> dated = stored.toSend();
+        List<Word> dated = sent;
+        if (Stream.concat(stored.sealed().stream(), stored.planned().resends().stream())
+                .anyMatch(Word::isUntimed)) {
+            auction.date(stored.sealed(), first, given);
+            dated = stored.toSend();
+        }
         Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
@@ -237,6 +253,8 @@ final class Command {
     private static boolean needsRenewal(Stored stored, Request request, Outcome outcome) {
         OwnAuction auction = stored.auction();
         return outcome.caveats().doubt().isEmpty()
+                && (outcome.rows().isEmpty()
+                        || outcome.rows().stream().anyMatch(row -> row.verdict() != Outcome.Verdict.DONE))
                 && route(auction, request).info().stage() == Stage.OPEN
                 && auction.look(view -> stored.sealed().stream().anyMatch(word -> !view.counts(word)));
     }
@@ -279,7 +297,7 @@ final class Command {
         reading.shortfall().filter(it -> it.isRefusal() || !auction.canPlan()).ifPresent(shortfall -> {
             throw nothingSent(shortfall.isRefusal(), shortfall.getMessage());
         });
-        if (auction.look(view -> view.present().isOld())) {
+        if (auction.isOld()) {
             throw nothingSent(true, auction.info().name() + " was listed before 4.0.0, and takes no more entries");
         }
     }

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.client.trader.Origin.Reach;
 import gavel.client.trader.Origin.Unread;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
@@ -12,9 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Decides about the words that were given without a read. Such a word is sealed just above what its sender has seen, so it
+ * Decides about the words that were given without a read. Such a word is conditional, or sealed just above what its sender has seen, so it
  * overrides nothing else. Once a read shows that the trader meant to override all that lies between it and its true date, it is
  * sealed again with that date. It reads no disk, clock or network.
  */
@@ -46,12 +46,22 @@ final class Dating {
         // It has taken the place of the undated words beneath it, so it must also override what they were meant to.
         List<Word> absorbed = line.below(word).takeWhile(Word::isUntimed).toList();
         return view.takesChanges()
-                && line.above(word)
+                && unseen(line, word)
                         .allMatch(unseen -> !unseen.wasSeenWhenSealed()
                                 && (reaches(line, word, unseen)
                                         || absorbed.stream()
                                                 .anyMatch(earlier ->
                                                         reaches(line, earlier, unseen) && isAfter(earlier, unseen))));
+    }
+
+    /** What its sender had not seen, highest first. */
+    private static Stream<Word> unseen(LineView line, Word word) {
+        long seen = word.scope() instanceof Scope.Conditional(long revision, boolean _) ? revision : Long.MAX_VALUE;
+        return Stream.concat(
+                line.above(word),
+                line.below(word)
+                        .takeWhile(other -> other.precedence.revision() > seen)
+                        .filter(other -> !other.wasSeenWhenSealed()));
     }
 
     private static boolean reaches(LineView line, Word word, Word unseen) {
@@ -75,7 +85,7 @@ final class Dating {
 
     /** What takes the word's place, if anything does. */
     Optional<Draft> follow(Word word) {
-        if (!isOpen(view, word) || !(timing.read() || cannotWait(word))) {
+        if (!isOpen(view, word) || !timing.read()) {
             return Optional.empty();
         }
         Origin origin = word.origin();
@@ -101,21 +111,9 @@ final class Dating {
             return Optional.of(again(word, next, released, word.scope())).filter(_ -> word.isHeldBack());
         }
         Revision date = Revision.at(dateNs);
-        Revision dated = Planner.above(word, date);
-        boolean isSure = timing.read() || unread.reach() != Reach.ITS_BID;
-        return Optional.of(
-                        isSure
-                                ? again(word, dated, origin.dated(), word.sweeps() ? Scope.SWEEP : Scope.LINE)
-                                : again(word, dated, origin, new Scope.Conditional(next.value() - 1)))
+        return Optional.of(again(
+                        word, Planner.above(word, date), origin.dated(), word.sweeps() ? Scope.SWEEP : Scope.LINE))
                 .filter(_ -> isLatest(view, word, date));
-    }
-
-    /** A price that validators have not taken gains nothing by a date, and a postponement would carry that over. */
-    private boolean cannotWait(Word word) {
-        return timing.isLastCall(view.auction().closeNs())
-                && !(word.scope() instanceof Scope.Conditional)
-                && word.origin().unread().orElseThrow().reach() != Reach.NOTHING
-                && (word.isWithdrawal() || word.isProven());
     }
 
     private static boolean isLatest(View view, Word word, Revision date) {
@@ -156,8 +154,11 @@ final class Dating {
     /** A change that kept its bid's deposit follows an unseen lowering of that, since what this freed may be spent. */
     private Money deposit(Word word) {
         LineView line = view.line(word.id);
-        Money present = line.top().orElseThrow().deposit;
-        boolean kept = line.below(word).limit(1).anyMatch(seen -> seen.deposit.equals(word.deposit));
+        Money present = unseen(line, word).findFirst().orElse(word).deposit;
+        boolean kept = line.below(word)
+                .filter(other -> unseen(line, word).noneMatch(other::equals))
+                .limit(1)
+                .anyMatch(seen -> seen.deposit.equals(word.deposit));
         boolean covers = word.amount
                 .filter(ask -> word.listing.terms().orElseThrow().coverCents(word.id.lot(), ask) <= present.cents())
                 .isPresent();

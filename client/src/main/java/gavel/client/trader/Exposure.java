@@ -25,7 +25,7 @@ final class Exposure {
         drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), lot -> listing.highestAsks(lot, _ -> true))
                 .put(draft.id().line(), draft.amount()));
         Terms terms = listing.terms().orElseThrow();
-        return byLot.entrySet().stream()
+        return byLot.entrySet().parallelStream()
                 .mapToLong(lot -> cents(terms, lot.getKey(), lot.getValue()) - held(listing, lot.getKey()))
                 .mapToObj(cents -> BigInteger.valueOf(together ? cents : Math.max(0, cents)))
                 .reduce(BigInteger.ZERO, BigInteger::add);

@@ -1,8 +1,6 @@
 package gavel.client.trader;
 
 import gavel.protocol.file.DurableFiles;
-import gavel.wire.Digest;
-import gavel.wire.Domain;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
 import java.io.File;
@@ -22,6 +20,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * A file of facts that only grows, and that several processes may share. Each write is one frame: a marker, the version, the
@@ -33,7 +32,7 @@ final class Journal {
     private static final int VERSION = 1;
     private static final int LENGTH_AT = Long.BYTES + Integer.BYTES;
     private static final int HEAD = LENGTH_AT + 2 * Integer.BYTES;
-    private static final Domain CHECKSUM = new Domain("trader-journal");
+    private static final int CHECKSUM = Integer.BYTES;
 
     /** Every look asks for what is unread, and this tells without opening the file that there is nothing. */
     private record State(long length, long modifiedMs) {}
@@ -167,7 +166,7 @@ final class Journal {
             }
             if (before == end && Files.size(path) == before + frame.length) {
                 end += frame.length;
-                checksum = Arrays.copyOfRange(frame, frame.length - Digest.SIZE, frame.length);
+                checksum = Arrays.copyOfRange(frame, frame.length - CHECKSUM, frame.length);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -188,13 +187,13 @@ final class Journal {
 
     private static byte[] frame(List<? extends Fact> facts) {
         byte[] content = Wire.encode(new Fact.Batch(List.copyOf(facts)));
-        ByteBuffer out = ByteBuffer.allocate(HEAD + content.length + Digest.SIZE);
+        ByteBuffer out = ByteBuffer.allocate(HEAD + content.length + CHECKSUM);
         out.putLong(MARKER)
                 .putInt(VERSION)
                 .putInt(content.length)
                 .putInt(~content.length)
                 .put(content);
-        return out.put(CHECKSUM.hashRaw(out.array(), 0, out.position()).bytes()).array();
+        return out.putInt(checksum(out.array(), 0, out.position())).array();
     }
 
     private List<Fact> frames(byte[] bytes) {
@@ -209,9 +208,9 @@ final class Journal {
                 throw new MalformedException(
                         "%s has format version %d, and this release reads %d".formatted(path, version, VERSION));
             }
-            ByteBuffer content = in.slice(at + HEAD, read - Digest.SIZE - at - HEAD);
+            ByteBuffer content = in.slice(at + HEAD, read - CHECKSUM - at - HEAD);
             facts.addAll(Wire.decode(Fact.Batch.class, content).facts());
-            checksum = Arrays.copyOfRange(bytes, read - Digest.SIZE, read);
+            checksum = Arrays.copyOfRange(bytes, read - CHECKSUM, read);
         }
         damaged |= !isCutShort(in, read, in.limit());
         end += read;
@@ -223,8 +222,8 @@ final class Journal {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         for (int at = from; at + HEAD <= in.limit(); at++) {
             if (isHead(in, at) && claimedEnd(in, at) <= in.limit()) {
-                int sum = (int) claimedEnd(in, at) - Digest.SIZE;
-                if (CHECKSUM.hashRaw(bytes, at, sum - at).equals(Digest.read(bytes, sum))) {
+                int sum = (int) claimedEnd(in, at) - CHECKSUM;
+                if (checksum(bytes, at, sum) == in.getInt(sum)) {
                     return at;
                 }
             }
@@ -243,7 +242,7 @@ final class Journal {
     }
 
     private static long claimedEnd(ByteBuffer in, int at) {
-        return Integer.toUnsignedLong(in.getInt(at + LENGTH_AT)) + at + HEAD + Digest.SIZE;
+        return Integer.toUnsignedLong(in.getInt(at + LENGTH_AT)) + at + HEAD + CHECKSUM;
     }
 
     private static boolean has(RandomAccessFile file, Fact.Position at) throws IOException {
@@ -256,5 +255,11 @@ final class Journal {
         file.seek(from);
         file.readFully(bytes);
         return bytes;
+    }
+
+    private static int checksum(byte[] bytes, int from, int to) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, from, to - from);
+        return (int) crc.getValue();
     }
 }

@@ -126,7 +126,7 @@ final class LineIndex {
     }
 
     private boolean hasLapsed(Word word, List<Word> below) {
-        if (!(word.scope() instanceof Scope.Conditional(long seen))) {
+        if (!(word.scope() instanceof Scope.Conditional(long seen, boolean isSuccessor))) {
             return false;
         }
         Stream<Word> sweeps =
@@ -137,6 +137,18 @@ final class LineIndex {
                 .filter(other -> other.listing.equals(word.listing)
                         || !other.scope().equals(word.scope())
                         || !other.saysTheSame(word))
-                .anyMatch(other -> (other.isWithdrawal() || other.mark != word.mark) && binds.test(word, other));
+                .anyMatch(
+                        other -> (isSuccessor ? breaks(other, below) : other.isWithdrawal() || other.mark != word.mark)
+                                && binds.test(word, other));
+    }
+
+    /** Whether it is unconditional, and more than a new price. */
+    private static boolean breaks(Word word, List<Word> upwards) {
+        int at = upwards.indexOf(word);
+        return !(word.scope() instanceof Scope.Conditional)
+                && (at <= 0
+                        || word.isWithdrawal()
+                        || upwards.get(at - 1).isWithdrawal()
+                        || upwards.get(at - 1).mark != word.mark);
     }
 }

@@ -29,7 +29,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         boolean complete = trader.stores.look(this::lacksNothing);
         // Early releases did not refill a cancelled listing, so a quorum can gain its entries later.
         boolean mayGrow = auction.stage() == Stage.CANCELLED
-                && trader.stores.look(() -> store().words().isOld());
+                && trader.auction(auction.id()).isOld();
         if (complete && !mayGrow) {
             return Optional.empty();
         }

@@ -24,19 +24,19 @@ import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
 final class OwnAuction {
-    private static final List<Duration> LAST_TRIES = List.of(
-            Command.NEAR_CLOSE,
-            Timing.LAST_CALL.minusMillis(100),
-            Duration.ofSeconds(2),
-            Duration.ofSeconds(1),
-            Duration.ofMillis(600));
+    private static final List<Duration> LAST_TRIES =
+            List.of(Command.NEAR_CLOSE, Duration.ofSeconds(3), Duration.ofSeconds(2), Duration.ofSeconds(1));
 
     final Trader trader;
     final Digest id;
     final Stores.Store store;
     final Sender sender;
     final Survey survey;
+
     private final AtomicBoolean finishesBeforeTheClose = new AtomicBoolean();
+
+    /** Whether the folder has the listing's terms, and has read that it has lines. Thousands of callers may ask at once. */
+    private volatile boolean isKnown;
 
     OwnAuction(Trader trader, Digest id) {
         this.trader = trader;
@@ -56,8 +56,10 @@ final class OwnAuction {
     }
 
     <T> T look(Function<View, T> work) {
-        sender.collect();
-        return trader.stores.look(() -> work.apply(view()));
+        return trader.stores.look(() -> {
+            sender.collect();
+            return work.apply(view());
+        });
     }
 
     View view() {
@@ -85,8 +87,23 @@ final class OwnAuction {
 
     /** Whether the folder knows enough to plan without a read. */
     boolean canPlan() {
-        return trader.stores.look(() -> store.words().terms().isPresent())
+        return (isKnown || trader.stores.look(() -> store.words().terms().isPresent()))
                 && (admission().isPresent() || info().stage() == Stage.CANCELLED);
+    }
+
+    /** Whether any process has read a quorum into the folder. */
+    boolean hasBeenRead() {
+        return isKnown
+                || trader.stores.look(() -> {
+                    Words words = store.words();
+                    isKnown = words.lastRead().isPresent() && words.terms().isPresent() && !words.isOld();
+                    return words.lastRead().isPresent();
+                });
+    }
+
+    /** Whether it was listed before 4.0.0. */
+    boolean isOld() {
+        return !isKnown && trader.stores.look(() -> store.words().isOld());
     }
 
     /** The key to seal with. A change that is kept for a cancelled listing has the key of its bid. */
@@ -146,7 +163,7 @@ final class OwnAuction {
         }
     }
 
-    /** From now on, undated words get more tries: one that can still wait for a read, and some in the last call, as receipts come. */
+    /** From now on, undated words get more tries before the close. */
     void finishBeforeTheClose() {
         if (!finishesBeforeTheClose.getAndSet(true)) {
             for (Duration left : LAST_TRIES) {

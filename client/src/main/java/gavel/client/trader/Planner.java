@@ -38,6 +38,7 @@ final class Planner {
      * @param said the lines whose drafts are new instructions. The other drafts are copies
      * @param expected for some lots, the only lines that the trader expects to have a bid
      * @param together whether the drafts are one set
+     * @param spends whether they may need more of the funds
      */
     record Planned(
             List<Step> steps,
@@ -48,6 +49,7 @@ final class Planner {
             Set<LineId> said,
             Map<String, Set<Line>> expected,
             boolean together,
+            boolean spends,
             Optional<Money> exposure) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
@@ -73,6 +75,7 @@ final class Planner {
 
     private final List<Slip> general = new ArrayList<>();
     private final boolean together;
+    private boolean spends;
     private Optional<Money> exposure = Optional.empty();
 
     private Planner(Setting setting, Consent consent, boolean together) {
@@ -141,8 +144,8 @@ final class Planner {
 
     /**
      * Gives the line a new last word, unless it has had a later one while this request waited. Only what the request itself
-     * says may come here: an older instruction that got a new date could override what was said in between. Without a read, it
-     * goes just above what has been seen, and {@link Dating} does the rest.
+     * says may come here: an older instruction that got a new date could override what was said in between. Without a read, a
+     * new bid goes just above what has been seen, and {@link Dating} does the rest.
      *
      * @param twins as in {@link Unread}
      */
@@ -191,17 +194,17 @@ final class Planner {
                         scope));
     }
 
-    /** In the last call, no read can come in time to date a change. It takes its date, and leaves the check to the tally. */
+    /** A change with no read takes its date at once, and leaves it to the tally whether its bid is still there. */
     private Scope scope(LineView line, Reach reach) {
         Timing timing = setting.timing();
-        if (reach != Reach.ITS_BID || timing.read()) {
+        if (reach == Reach.ITS_LOT || reach == Reach.ITS_LINE || timing.read()) {
             return reach == Reach.ITS_LOT ? Scope.SWEEP : Scope.LINE;
         } else if (line.top().map(Word::scope).orElse(Scope.LINE) instanceof Scope.Conditional unchecked) {
-            return unchecked;
+            return new Scope.Conditional(unchecked.seen(), unchecked.isSuccessor() || reach == Reach.NOTHING);
         }
         long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
-        return timing.isLastCall(view.auction().closeNs()) && seen < Revision.MOST
-                ? new Scope.Conditional(seen)
+        return reach == Reach.ITS_BID && timing.timed() && !timing.mayHaveSlept() && seen < Revision.MOST
+                ? new Scope.Conditional(seen, false)
                 : Scope.LINE;
     }
 
@@ -387,7 +390,7 @@ final class Planner {
     private void checkFunds() {
         if (view.isOpen() && setting.terms().hasLimit()) {
             BigInteger rise = Exposure.rise(view.present(), drafts.values(), together);
-            setting.funds().lack(rise, true).ifPresent(lack -> mistake(Optional.empty(), lack));
+            spend(rise, true);
             exposure = Optional.of(Funds.capped(view.present()
                             .heldCents()
                             .add(together ? rise : Exposure.rise(view.present(), drafts.values(), true))))
@@ -398,8 +401,13 @@ final class Planner {
                     .mapToLong(draft -> draft.deposit().cents() - view.present().heldCents(draft.id()))
                     .mapToObj(cents -> BigInteger.valueOf(Math.max(0, cents)))
                     .reduce(BigInteger.ZERO, BigInteger::add);
-            setting.funds().lack(rises, false).ifPresent(lack -> mistake(Optional.empty(), lack));
+            spend(rises, false);
         }
+    }
+
+    private void spend(BigInteger cents, boolean underLimit) {
+        spends = cents.signum() > 0;
+        setting.funds().lack(cents, underLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
     }
 
     private Planned planned() {
@@ -429,6 +437,15 @@ final class Planner {
         List<String> mistakes =
                 mistakesByRow.values().stream().flatMap(List::stream).toList();
         return new Planned(
-                steps, mistakes, unallowed, inOrder, List.copyOf(resends.values()), said, expected, together, exposure);
+                steps,
+                mistakes,
+                unallowed,
+                inOrder,
+                List.copyOf(resends.values()),
+                said,
+                expected,
+                together,
+                spends,
+                exposure);
     }
 }

@@ -93,6 +93,9 @@ final class Sender {
 
     /** Takes in the answers that have come. */
     void collect() {
+        if (arrived.isEmpty()) {
+            return;
+        }
         var _ = stores.look(() -> {
             List<Answer> answers =
                     Stream.generate(arrived::poll).takeWhile(Objects::nonNull).toList();

@@ -56,6 +56,7 @@ final class Stores {
         private final List<Word> unwritten = new ArrayList<>();
         private Optional<String> oldDamage = Optional.empty();
         private long caughtUp = -1;
+        private Optional<Unsealed> unsealed = Optional.empty();
 
         private Store(Digest auction) {
             this.auction = auction;
@@ -123,6 +124,12 @@ final class Stores {
             return turns.take(work);
         }
 
+        /** Those of the present {@link #write}, which seals them before it ends. */
+        Unsealed unsealed(OwnAuction own) {
+            unsealed = unsealed.or(() -> Optional.of(new Unsealed(own)));
+            return unsealed.orElseThrow();
+        }
+
         Word add(Fact.Sealed sealed) {
             boolean wasComplete = words().isComplete();
             unwritten.add(words().add(sealed));
@@ -143,6 +150,7 @@ final class Stores {
                 var _ = look(() -> {
                     try {
                         work.run();
+                        unsealed.ifPresent(Unsealed::seal);
                         if (!unwritten.isEmpty()) {
                             List<Fact.Sealed> facts = unwritten.stream()
                                     .map(word -> word.sealed.orElseThrow())
@@ -153,6 +161,7 @@ final class Stores {
                         }
                         return words;
                     } finally {
+                        unsealed = Optional.empty();
                         unwritten.forEach(words::remove);
                         unwritten.clear();
                     }

@@ -157,7 +157,9 @@ final class Survey {
             // An earlier listing may be archived, and another auction may take a key that the folder lacks.
             boolean own = listing.id().equals(auction);
             shortfall = shortfall.or(() -> failure.filter(it -> own || !it.isRefusal()));
-            unseen |= !own && !listing.hasEnded() && (failure.isPresent() || isOld(listing));
+            unseen |= !own
+                    && !listing.hasEnded()
+                    && (failure.isPresent() || trader.auction(listing.id()).isOld());
         }
         boolean counted = unseen && shortfall.isEmpty();
         return new Reading(
@@ -208,10 +210,6 @@ final class Survey {
                 _ -> CompletableFuture.supplyAsync(
                         () -> new ListingRead(trader, listing).read(Progress.NONE), Thread::startVirtualThread)));
         return due;
-    }
-
-    private boolean isOld(AuctionInfo listing) {
-        return trader.stores.look(() -> trader.stores.of(listing.id()).words().isOld());
     }
 
     private AuctionInfo info() {

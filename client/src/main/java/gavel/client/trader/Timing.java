@@ -13,8 +13,6 @@ import java.time.Duration;
  * @param read whether a quorum has shown the account's entries since the request was given
  */
 record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean read) {
-    /** So near the close, a change cannot wait for a read and then be sent again. */
-    static final Duration LAST_CALL = Duration.ofSeconds(3);
 
     /** Two machines' readings of the validators' time differ a little, and an earlier word must not pass for a later one. */
     private static final Duration LEEWAY = Duration.ofMillis(100);
@@ -46,10 +44,6 @@ record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean re
                 && word.precedence.revision()
                         > Revision.at(dateNs() - given.uncounted(now).toNanos()).value()
                 && !word.origin().given().runsTo(given);
-    }
-
-    boolean isLastCall(long closeNs) {
-        return passedNs < closeNs && closeNs - passedNs <= LAST_CALL.toNanos();
     }
 
     /** Whether the word was given while this request waited. One that is dated after now was given by a wrong clock. */

@@ -84,6 +84,7 @@ final class Verdicts {
         return Stream.of(
                         unexpected(),
                         undone(),
+                        swept(),
                         stillUndated(),
                         view.uncommitted(lots::contains).stream().toList())
                 .flatMap(List::stream)
@@ -128,6 +129,21 @@ final class Verdicts {
                         .map(what -> "the instruction for %s overrides another machine's %s, which it had not seen"
                                 .formatted(step.lot(), what))
                         .stream())
+                .toList();
+    }
+
+    private List<String> swept() {
+        return words.values().stream()
+                .filter(sweep -> sweep.sweeps() && planned.said().contains(sweep.id))
+                .flatMap(sweep -> view.on(sweep.id.lot()).stream()
+                        .filter(line -> !shown.contains(line.id())
+                                && !planned.expected()
+                                        .getOrDefault(sweep.id.lot(), Set.of())
+                                        .contains(line.id().line()))
+                        .flatMap(line -> line.below(sweep).limit(1)))
+                .filter(bid -> !bid.isWithdrawal() && bid.isProven())
+                .map(bid -> "the withdrawal from %s also took out a bid that it had not seen, in slot %s"
+                        .formatted(bid.id.lot(), bid.slot))
                 .toList();
     }
 

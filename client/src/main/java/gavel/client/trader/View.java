@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An account's lines in one auction, as its known entries make them. The auction's cancelled listings are part of it, with
- * lots matched by name. It is for one look, while nothing is learnt.
+ * lots matched by name. It is for one look, while nothing is learnt, and several threads may then read it.
  */
 final class View {
     /**
@@ -51,9 +52,9 @@ final class View {
     private final Comparator<Word> order;
     private final Optional<VerifyingKey> key;
     private final List<Secrets> secrets = new ArrayList<>();
-    private final Map<String, Lot> lots = new HashMap<>();
-    private final Map<String, Names> names = new HashMap<>();
-    private final Map<String, Optional<Word>> floors = new HashMap<>();
+    private final Map<String, Lot> lots = new ConcurrentHashMap<>();
+    private final Map<String, Names> names = new ConcurrentHashMap<>();
+    private final Map<String, Optional<Word>> floors = new ConcurrentHashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
     /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */

@@ -264,10 +264,10 @@ final class Words {
         if (hasLimit) {
             changed.forEach(unknownExposures::remove);
             changed.stream().filter(this::mayHaveUnreadableBid).forEach(unknownExposures::add);
-            changed.stream()
-                    .map(LineId::lot)
-                    .distinct()
-                    .forEach(lot -> hold(exposureCents, lot, Exposure.held(this, lot)));
+            changed.stream().map(LineId::lot).distinct().toList().parallelStream()
+                    .map(lot -> Map.entry(lot, Exposure.held(this, lot)))
+                    .toList()
+                    .forEach(lot -> hold(exposureCents, lot.getKey(), lot.getValue()));
         }
         changed.clear();
         return allHeldCents;
@@ -400,7 +400,7 @@ final class Words {
 
     private void name(Word word, String reference) {
         word.reference = word.reference.isEmpty() ? reference : word.reference;
-        if (word.mark != Entries.NO_MARK) {
+        if (word.mark != Entries.NO_MARK && word.mark != Word.GUARD) {
             lotsByReference
                     .computeIfAbsent(word.reference, _ -> new HashSet<>(2))
                     .add(word.id.lot());
@@ -414,7 +414,7 @@ final class Words {
     }
 
     private void index(Word word) {
-        if (word.scope() instanceof Scope.Conditional(long seen)) {
+        if (word.scope() instanceof Scope.Conditional(long seen, boolean _)) {
             leastSeen = Math.min(leastSeen, seen);
         }
         reachDownTo(Math.min(leastSeen, word.precedence.revision() - 1));

@@ -125,6 +125,7 @@ final class PaperAuction {
                 .toList();
         List<Entries> standing = new ArrayList<>();
         Map<List<Object>, Long> endedAt = new HashMap<>();
+        Map<List<Object>, Long> brokenAt = new HashMap<>();
         Function<Entries, List<Object>> line = entry -> List.of(entry.lot(0), entry.line(0, Digest.ZERO));
         entries.stream()
                 .filter(entry -> !entry.isMember(0)
@@ -138,14 +139,17 @@ final class PaperAuction {
                                     ? (entry.isCommit(0) ? bid.tag(0) != entry.tag(0) : bid.lot(0) == entry.lot(0))
                                     : line.apply(bid).equals(line.apply(entry)))
                             .toList();
-                    if (entry.scope(0) instanceof Scope.Conditional(long seen)
-                            && (endedAt.getOrDefault(line.apply(entry), 0L) > seen
-                                    || hit.stream().anyMatch(bid -> bid.mark(0) != entry.mark(0)))) {
+                    if (entry.scope(0) instanceof Scope.Conditional(long seen, boolean isSuccessor)
+                            && ((isSuccessor ? brokenAt : endedAt).getOrDefault(line.apply(entry), 0L) > seen
+                                    || hit.stream().anyMatch(bid -> !isSuccessor && bid.mark(0) != entry.mark(0)))) {
                         return;
                     }
                     standing.removeAll(hit);
                     if (entry.isCommit(0) || entry.isWithdrawal(0)) {
                         hit.forEach(bid -> endedAt.put(line.apply(bid), entry.revision(0)));
+                        if (!(entry.scope(0) instanceof Scope.Conditional)) {
+                            hit.forEach(bid -> brokenAt.put(line.apply(bid), entry.revision(0)));
+                        }
                     } else {
                         standing.add(entry);
                     }

@@ -124,4 +124,26 @@ class RemaindersTest {
         auction.arrive();
         assertThat(auction.standing()).isEmpty();
     }
+
+    @Test
+    void anUnreadWithdrawalOfALotSaysThatItTookOutAnotherBid() {
+        main.send(place("north", 100));
+        other.send(place("north", 190), Slip.Kind.FURTHER);
+        main.send(Way.UNREAD, withdraw("north"));
+        assertThat(auction.standing()).isEmpty();
+        assertThat(main.alerts).singleElement().asString().contains("also took out");
+    }
+
+    @Test
+    void aNewBidAfterAnUnreadWithdrawalTakesOnlyThatBidsPlace() {
+        main.send(place(wish("north", 100, "a"), wish("south", 100, "b")));
+        other.send(withdraw("a"));
+        other.send(place("north", 70));
+        other.send(replace("b", 190));
+        main.send(Way.NEVER_READ, new Request.Withdraw(List.of(BidName.of("a"), BidName.of("b"))));
+        main.send(Way.NEVER_READ, place(wish("north", 300, ""), wish("south", 50, "")));
+        assertThat(auction.standing()).containsExactly("north 70", "south 50");
+        main.resend();
+        assertThat(main.list()).containsExactly("north 70 acknowledged", "south 50 acknowledged");
+    }
 }

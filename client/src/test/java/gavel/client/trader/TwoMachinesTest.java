@@ -470,6 +470,7 @@ class TwoMachinesTest {
                         Set.of(),
                         Map.of(),
                         false,
+                        false,
                         Optional.empty()));
         main.send(withdraw("north"));
         endOfTheft.run();

@@ -38,6 +38,7 @@ final class CurrentLayout implements Layout {
     // Flags that are added to a kind.
     private static final int SWEEP = 16;
     private static final int CONDITIONAL = 32;
+    private static final int SUCCESSOR = 64;
 
     private static final Offsets OFFSETS =
             new Offsets(KEY_AT, LINE_AT, MARK_AT, U_AT, BODY_AT, PROOF_AT, SIGNATURE_AT, SIZE);
@@ -85,8 +86,8 @@ final class CurrentLayout implements Layout {
 
     /** Call it once the header has its kind. A conditional change is in no set, and uses the place of a tag. */
     static void putScope(byte[] bytes, int at, Scope scope) {
-        if (scope instanceof Scope.Conditional(long seen)) {
-            bytes[at + KIND_AT] |= CONDITIONAL;
+        if (scope instanceof Scope.Conditional(long seen, boolean isSuccessor)) {
+            bytes[at + KIND_AT] |= (byte) (isSuccessor ? CONDITIONAL | SUCCESSOR : CONDITIONAL);
             ByteBuffer.wrap(bytes).putLong(at + TAG_AT, seen);
         } else if (scope.equals(Scope.SWEEP)) {
             bytes[at + KIND_AT] |= SWEEP;
@@ -95,7 +96,7 @@ final class CurrentLayout implements Layout {
 
     static Scope scope(byte[] bytes, int at) {
         if (has(bytes, at, CONDITIONAL)) {
-            return new Scope.Conditional(ByteBuffer.wrap(bytes).getLong(at + TAG_AT));
+            return new Scope.Conditional(ByteBuffer.wrap(bytes).getLong(at + TAG_AT), has(bytes, at, SUCCESSOR));
         }
         return has(bytes, at, SWEEP) ? Scope.SWEEP : Scope.LINE;
     }
@@ -128,7 +129,7 @@ final class CurrentLayout implements Layout {
         if (has(bytes, at, SWEEP) && !isCommit(bytes, at) && (inSet || !isWithdrawal(bytes, at))) {
             return Optional.of("is a sweep, so must be a commit, or a withdrawal in no set");
         }
-        if (scope(bytes, at) instanceof Scope.Conditional(long seen)
+        if (scope(bytes, at) instanceof Scope.Conditional(long seen, boolean _)
                 && (seen < 0 || seen >= revision || has(bytes, at, SWEEP))) {
             return Optional.of("is conditional, so must name a revision below its own, and be no sweep");
         }
@@ -193,7 +194,7 @@ final class CurrentLayout implements Layout {
     }
 
     private static int kind(byte[] bytes, int at) {
-        return bytes[at + KIND_AT] & ~(SWEEP | CONDITIONAL);
+        return bytes[at + KIND_AT] & ~(SWEEP | CONDITIONAL | (has(bytes, at, CONDITIONAL) ? SUCCESSOR : 0));
     }
 
     private static boolean has(byte[] bytes, int at, int flag) {

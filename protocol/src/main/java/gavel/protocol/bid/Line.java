@@ -6,6 +6,7 @@ import gavel.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
  * Tells apart one account's bids on one lot. Each entry gives a line a whole new value. A line is a number from 1, a
@@ -14,6 +15,8 @@ import java.util.OptionalLong;
 public record Line(long high, long low) implements Fixed, Comparable<Line> {
     public static final int SIZE = 16;
     public static final Line FIRST = numbered(1);
+    private static final Pattern HASHED = Pattern.compile("[0-9a-fA-F]{32}");
+    private static final Pattern NUMBERED = Pattern.compile("[0-9]{1,18}");
 
     public static Line numbered(long number) {
         if (number < 1) {
@@ -37,10 +40,10 @@ public record Line(long high, long low) implements Fixed, Comparable<Line> {
 
     /** Reads what {@link #toString} wrote. */
     public static Line parse(String text) {
-        if (text.matches("[0-9a-fA-F]{32}")) {
+        if (HASHED.matcher(text).matches()) {
             return fromBytes(HexFormat.of().parseHex(text));
         }
-        if (text.matches("[0-9]{1,18}")) {
+        if (NUMBERED.matcher(text).matches()) {
             return numbered(Long.parseLong(text));
         }
         throw new IllegalArgumentException("a line is a number from 1 or 32 hex digits, not \"" + text + "\"");

@@ -15,6 +15,9 @@ public sealed interface Scope {
     /**
      * A change of the bid that its sender saw at this revision. It lapses if that bid has since been withdrawn or swept, or
      * has lost its line to one with another mark.
+     *
+     * @param isSuccessor whether it is about a new bid, given after a conditional withdrawal of that one. Then other conditional
+     *     entries and its own mark do not count against it
      */
-    record Conditional(long seen) implements Scope {}
+    record Conditional(long seen, boolean isSuccessor) implements Scope {}
 }

@@ -164,24 +164,23 @@ public record Sealer(Cluster cluster, Digest auction) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
         Map<Integer, BidKey> keys = new LinkedHashMap<>();
-        for (int i = 0; i < values.size(); i++) {
-            if (values.get(i).amount().isPresent()) {
-                int at = i * Entries.SIZE;
-                byte[] fresh = new byte[writeOnly ? Digest.SIZE : 0];
-                random.nextBytes(fresh);
-                Element secret = secrets.memberSecret(out.array(), at, fresh);
-                out.put(at + Entries.U_AT, KeySecrets.memberU(secret).bytes());
-                BidKey bidKey = BidKey.derive(auction, out.array(), at, secret);
-                out.put(
-                        at + Entries.BODY_AT,
-                        bidKey.mask(
-                                out.getInt(at + Entries.U_AT),
-                                values.get(i).content().encode()));
-                keys.put(at, bidKey);
-            }
-        }
+        byte[] fresh = new byte[writeOnly ? Digest.SIZE : 0];
+        random.nextBytes(fresh);
+        IntStream.range(0, values.size())
+                .parallel()
+                .filter(i -> values.get(i).amount().isPresent())
+                .mapToObj(i -> Map.entry(
+                        i * Entries.SIZE,
+                        putMember(
+                                out,
+                                i * Entries.SIZE,
+                                secrets.memberSecret(out.array(), i * Entries.SIZE, fresh),
+                                values.get(i).content())))
+                .toList()
+                .forEach(member -> keys.put(member.getKey(), member.getValue()));
         Optional<BidKey> last = chain(out.array(), keys, Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
+                .parallel()
                 .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
                 .toList();
 
@@ -354,6 +353,13 @@ public record Sealer(Cluster cluster, Digest auction) {
 
     /** A bid whose header has been written at this offset. */
     private record Unsealed(int at, int shard, Content content, Scalar r) {}
+
+    private BidKey putMember(ByteBuffer out, int at, Element secret, Content content) {
+        out.put(at + Entries.U_AT, KeySecrets.memberU(secret).bytes());
+        BidKey key = BidKey.derive(auction, out.array(), at, secret);
+        out.put(at + Entries.BODY_AT, key.mask(out.getInt(at + Entries.U_AT), content.encode()));
+        return key;
+    }
 
     /** Links each of these entries to the one before it, and returns the last one's key. */
     private static Optional<BidKey> chain(byte[] bytes, Map<Integer, BidKey> keys, Optional<BidKey> before) {

@@ -20,6 +20,7 @@ final class Scopes {
     private final BitSet keys = new BitSet();
     private final BitSet sweeps = new BitSet();
     private final BitSet conditional = new BitSet();
+    private final BitSet successors = new BitSet();
     /** By slot, the revision that a conditional change names. */
     private final PagedRows seen;
 
@@ -30,7 +31,8 @@ final class Scopes {
 
     /** Takes each slot once, when a copy's signature has verified. */
     void add(int slot, int key, Scope scope) {
-        if (scope instanceof Scope.Conditional(long revision)) {
+        if (scope instanceof Scope.Conditional(long revision, boolean isSuccessor)) {
+            successors.set(slot, isSuccessor);
             keys.set(key);
             conditional.set(slot);
             seen.growTo(slot);
@@ -86,20 +88,27 @@ final class Scopes {
         int top = LineRules.NONE;
         // The revision at which a bid on this line last ended.
         long ended = 0;
+        // The last at which anything unconditional happened but a new price.
+        long broken = 0;
         for (int i = downwards.length - 1; i >= 0; i--) {
             int slot = downwards[i];
             Precedence sweep = swept.lastBefore(date(slot));
             if (sweep != null && (top == LineRules.NONE || sweep.overrides(date(top)))) {
                 top = LineRules.NONE;
                 ended = sweep.revision();
+                broken = ended;
             }
             boolean displaces = top != LineRules.NONE && register.mark(top) != register.mark(slot);
-            boolean lapses = conditional.get(slot) && (displaces ? register.revision(top) : ended) > seen.get(slot, 0);
+            long end = displaces ? register.revision(top) : ended;
+            boolean lapses = conditional.get(slot) && (successors.get(slot) ? broken : end) > seen.get(slot, 0);
             lines.bury(slot, lapses ? LineRules.NONE : top);
             if (!lapses) {
-                ended = register.isWithdrawal(slot)
-                        ? register.revision(slot)
-                        : displaces ? register.revision(top) : ended;
+                boolean reprices = top != LineRules.NONE
+                        && !displaces
+                        && !register.isWithdrawal(top)
+                        && !register.isWithdrawal(slot);
+                broken = reprices || conditional.get(slot) ? broken : register.revision(slot);
+                ended = register.isWithdrawal(slot) ? register.revision(slot) : end;
                 top = slot;
             }
         }

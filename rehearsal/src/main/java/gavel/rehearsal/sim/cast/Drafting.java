@@ -79,7 +79,9 @@ final class Drafting {
         int lot = dice.chance(0.95) ? old.entry().lot(0) : lot();
         Revision revision = old.revision() > 0 ? new Revision(old.revision() + dice.between(-1, 2)) : revision();
         int kind = dice.nextInt(4);
-        Scope scope = count() % 3 == 0 ? new Scope.Conditional(revision.value() - 1 - count() % 4) : Scope.LINE;
+        Scope scope = count() % 3 == 0
+                ? new Scope.Conditional(revision.value() - 1 - count() % 4, count() % 9 == 0)
+                : Scope.LINE;
         if (kind == 0) {
             add(Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK)
                     .with(count() % 3 == 1 ? Scope.SWEEP : scope));

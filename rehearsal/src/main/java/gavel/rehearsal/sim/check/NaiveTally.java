@@ -213,17 +213,34 @@ final class NaiveTally {
     }
 
     boolean hasLapsed(Bid bid) {
-        if (!(bid.entry().scope(0) instanceof Scope.Conditional(long seen))) {
+        if (!(bid.entry().scope(0) instanceof Scope.Conditional(long seen, boolean isSuccessor))) {
             return false;
         }
         return beside(bid)
                         .filter(other -> other.revision() > seen && TOP_FIRST.compare(bid, other) < 0)
-                        .filter(other -> other.entry().isWithdrawal(0)
-                                || other.entry().mark(0) != bid.entry().mark(0))
+                        .filter(other -> isSuccessor ? breaks(other) : !isSameBid(other, bid))
                         .anyMatch(other -> !hasLapsed(other))
                 || sweepsOver(bid)
                         .anyMatch(sweep ->
                                 sweep.revision() > seen && LATEST_FIRST.compare(bid, sweep) < 0 && empties(sweep, bid));
+    }
+
+    private static boolean isSameBid(Bid earlier, Bid later) {
+        return !earlier.entry().isWithdrawal(0)
+                && earlier.entry().mark(0) == later.entry().mark(0);
+    }
+
+    private boolean breaks(Bid bid) {
+        return !(bid.entry().scope(0) instanceof Scope.Conditional)
+                && (bid.entry().isWithdrawal(0)
+                        || beside(bid)
+                                .filter(other -> TOP_FIRST.compare(bid, other) < 0 && !hasLapsed(other))
+                                .min(TOP_FIRST)
+                                .filter(below -> isSameBid(below, bid)
+                                        && sweepsOver(bid)
+                                                .noneMatch(sweep -> LATEST_FIRST.compare(bid, sweep) < 0
+                                                        && LATEST_FIRST.compare(sweep, below) < 0))
+                                .isEmpty());
     }
 
     private Stream<Bid> beside(Bid bid) {
