@@ -1,5 +1,6 @@
 package gavel.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.policy.Delivery;
@@ -37,7 +38,8 @@ public final class Bidding {
     private final int shard;
     private final Links links;
     private final HttpErrands errands;
-    private final LinkedSends linked;
+    private final LinkedSends linked = new LinkedSends();
+ private final AtomicBoolean flushIsDue = new AtomicBoolean();
 
     /** What was sent since the last request, and so no more than the caller already holds in memory. */
     private List<Parcel> queued = new ArrayList<>();
@@ -50,7 +52,6 @@ public final class Bidding {
         this.shard = shard;
         this.links = client.links(shard);
         this.errands = new HttpErrands(client, auction, closeNs, shard);
-        this.linked = new LinkedSends(links.loop());
         links.loop().execute(() -> links.expect(closeNs));
     }
 
@@ -88,16 +89,27 @@ public final class Bidding {
      * this way and has its receipt, which spares the validators most of its opening. So keep one of these for a whole auction.
      */
     public List<CompletableFuture<Fate>> send(List<Prepared> entries) {
-        return linked.send(entries, this::send);
+        return sendLinked(entries, this::send);
     }
 
     public List<CompletableFuture<Fate>> sendChanges(List<Prepared> entries) {
-        return linked.send(entries, this::sendChanges);
+        return sendLinked(entries, this::sendChanges);
     }
 
     /** Links and signs them now, and gives the bytes that {@link #send(List)} will send, so that they can be stored first. */
     public Entries sign(List<Prepared> entries) {
         return linked.sign(entries);
+    }
+
+    /** Entries that share a request are signed together, as it leaves. */
+    private List<CompletableFuture<Fate>> sendLinked(List<Prepared> entries, LinkedSends.Sender sender) {
+        List<CompletableFuture<Fate>> fates = linked.send(entries, sender);
+        if (entries.size() >= Delivery.BURST) {
+            links.loop().execute(linked::signAndSend);
+        } else {
+            planFlush();
+        }
+        return fates;
     }
 
     private List<CompletableFuture<Fate>> send(Entries entries, boolean changes) {
@@ -109,8 +121,9 @@ public final class Bidding {
         }
         if (parcels.size() >= Delivery.BURST) {
             links.loop().execute(() -> deliver(parcels));
-        } else if (enqueue(parcels)) {
-            links.loop().execute(this::flushSoon);
+        } else {
+ enqueue(parcels);
+ planFlush();
         }
         return fates;
     }
@@ -163,11 +176,14 @@ public final class Bidding {
                 .thenApply(reply -> reply.as(Answers.class));
     }
 
-    /** Returns whether these are the first in the queue. */
-    private synchronized boolean enqueue(List<Parcel> parcels) {
-        boolean first = queued.isEmpty();
+    private synchronized void enqueue(List<Parcel> parcels) {
         queued.addAll(parcels);
-        return first;
+    }
+
+    private void planFlush() {
+        if (!flushIsDue.getAndSet(true)) {
+            links.loop().execute(this::flushSoon);
+        }
     }
 
     private void flushSoon() {
@@ -181,6 +197,12 @@ public final class Bidding {
 
     private void flush() {
         flushedNs = System.nanoTime();
+        linked.signAndSend();
+        flushIsDue.set(false);
+        // What came during the signing has planned no flush of its own.
+        if (linked.hasWaiting()) {
+            planFlush();
+        }
         List<Parcel> parcels;
         synchronized (this) {
             parcels = queued;

@@ -20,30 +20,29 @@ final class LinkedSends {
     }
 
     private final Linker linker = new Linker(_ -> true);
-    private final Executor signer;
+    
     private List<Waiting> waiting = new ArrayList<>(1);
-
-    /** {@code signer} signs at once all that has come meanwhile, which costs far less than one by one. */
-    LinkedSends(Executor signer) {
-        this.signer = signer;
-    }
 
     Entries sign(List<Prepared> entries) {
         entries.forEach(linker::link);
         return Prepared.signed(entries);
     }
 
-    List<CompletableFuture<Fate>> send(List<Prepared> entries, Sender sender) {
+    /** They wait for {@link #signAndSend}. */
+ List<CompletableFuture<Fate>> send(List<Prepared> entries, Sender sender) {
         entries.forEach(linker::link);
         List<CompletableFuture<Fate>> fates =
                 entries.stream().map(_ -> new CompletableFuture<Fate>()).toList();
-        if (add(new Waiting(List.copyOf(entries), sender, fates))) {
-            signer.execute(this::signAndSend);
-        }
+        add(new Waiting(List.copyOf(entries), sender, fates));
         return fates;
     }
 
-    private void signAndSend() {
+    synchronized boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    /** Signs at once all that wait, which costs far less than one by one. */
+    void signAndSend() {
         List<Waiting> all = takeAll();
         Entries signed = Prepared.signed(
                 all.stream().flatMap(call -> call.entries().stream()).toList());
@@ -69,10 +68,8 @@ final class LinkedSends {
         var _ = given.whenComplete((_, _) -> sent.complete(new Fate.Unknown()));
     }
 
-    /** Returns whether it is the first to wait. */
-    private synchronized boolean add(Waiting call) {
-        waiting.add(call);
-        return waiting.size() == 1;
+    private synchronized void add(Waiting call) {
+ waiting.add(call);
     }
 
     private synchronized List<Waiting> takeAll() {
