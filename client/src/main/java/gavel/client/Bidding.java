@@ -1,6 +1,5 @@
 package gavel.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.policy.Delivery;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Sends entries to one auction and shard until each has a verified receipt, or cannot get one. Thread-safe. */
@@ -39,7 +39,7 @@ public final class Bidding {
     private final Links links;
     private final HttpErrands errands;
     private final LinkedSends linked = new LinkedSends();
- private final AtomicBoolean flushIsDue = new AtomicBoolean();
+    private final AtomicBoolean flushIsDue = new AtomicBoolean();
 
     /** What was sent since the last request, and so no more than the caller already holds in memory. */
     private List<Parcel> queued = new ArrayList<>();
@@ -122,8 +122,8 @@ public final class Bidding {
         if (parcels.size() >= Delivery.BURST) {
             links.loop().execute(() -> deliver(parcels));
         } else {
- enqueue(parcels);
- planFlush();
+            enqueue(parcels);
+            planFlush();
         }
         return fates;
     }

@@ -7,7 +7,6 @@ import gavel.protocol.lane.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Gives each bid a link as it is sent, and notes each receipt for the bids that follow. Thread-safe. */
 final class LinkedSends {
@@ -20,7 +19,7 @@ final class LinkedSends {
     }
 
     private final Linker linker = new Linker(_ -> true);
-    
+
     private List<Waiting> waiting = new ArrayList<>(1);
 
     Entries sign(List<Prepared> entries) {
@@ -29,7 +28,7 @@ final class LinkedSends {
     }
 
     /** They wait for {@link #signAndSend}. */
- List<CompletableFuture<Fate>> send(List<Prepared> entries, Sender sender) {
+    List<CompletableFuture<Fate>> send(List<Prepared> entries, Sender sender) {
         entries.forEach(linker::link);
         List<CompletableFuture<Fate>> fates =
                 entries.stream().map(_ -> new CompletableFuture<Fate>()).toList();
@@ -69,7 +68,7 @@ final class LinkedSends {
     }
 
     private synchronized void add(Waiting call) {
- waiting.add(call);
+        waiting.add(call);
     }
 
     private synchronized List<Waiting> takeAll() {

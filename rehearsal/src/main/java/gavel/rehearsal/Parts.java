@@ -48,6 +48,7 @@ public final class Parts implements AutoCloseable {
     private static final String AUCTION = "rehearsal";
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
+    private static final long QUIET_AFTER_CLOSE_MS = 10_000;
     /** The whole log stays beside the data. */
     private static final int REPORTED_LOG_BYTES = 32 << 10;
 
@@ -76,6 +77,11 @@ public final class Parts implements AutoCloseable {
 
     /** A day that a host of validators has seen listed. */
     private record Followed(Plan plan, DayClock clock, FaultPlan faults, Future<?> faultsDone) {
+        /** A thousand hosts that asked for the next listing now would delay the results. */
+        boolean isUnderWay() {
+            return clock.nowMs() < QUIET_AFTER_CLOSE_MS;
+        }
+
         void report(Supervisor supervisor, String host, Path out) throws Exception {
             if (faultsDone.isDone()) {
                 faultsDone.get();
@@ -119,7 +125,8 @@ public final class Parts implements AutoCloseable {
                         .map(plan::onDay);
                 // It asks its own process alone, or a thousand hosts would all be asking the first shard.
                 Optional<ListingWatch> listed = next.map(day -> new ListingWatch(observer, own, day.named(AUCTION)));
-                while (listed.filter(ListingWatch::look).isEmpty()) {
+                while (followed.filter(Followed::isUnderWay).isPresent()
+                        || listed.filter(ListingWatch::look).isEmpty()) {
                     supervisor.copyLogs(out.resolve("logs"), REPORTED_LOG_BYTES);
                     if (followed.isPresent()) {
                         followed.get().report(supervisor, host, out);

@@ -100,7 +100,7 @@ public record Verdict(
                 breaches,
                 Waits.rushWaitMs(waits.bySecond()),
                 waits.missed(),
-                Waits.rushWaitMs(waits.to400Ms().bySecond()),
+                waits.rushWaitTo400Ms(),
                 waits.to400Ms().missed(),
                 waits.fromResult(),
                 doneUs.isEmpty() ? null : (doneUs.getFirst() - timeline.quorumSinceMs(lastResultMs) * 1000) / 1e3,

@@ -51,6 +51,7 @@ public record Waits(
         }
     }
 
+    /** It has only the last second, since the earlier ones are the same either way. */
     public record To400Ms(long missed, Map<Integer, Spread> bySecond) {
         To400Ms plus(To400Ms other) {
             return new To400Ms(missed + other.missed, merge(bySecond, other.bySecond, Spread::plus));
@@ -89,10 +90,10 @@ public record Waits(
             }
             long waitUs = Math.max(0, row.answeredUs() - bid.atUs());
             int second = Math.floorDiv(bid.atMs(), 1000);
-            if (bid.atMs() <= -NEAR_MARGIN_MS && row.acknowledged()) {
-                nearBySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
-            } else if (bid.atMs() <= -NEAR_MARGIN_MS) {
+            if (bid.atMs() <= -NEAR_MARGIN_MS && !row.acknowledged()) {
                 nearMissed++;
+            } else if (bid.atMs() <= -NEAR_MARGIN_MS && second == -1) {
+                nearBySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
             }
             if (bid.atMs() > -(calm && !bid.inSet() ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
                 continue;
@@ -142,6 +143,13 @@ public record Waits(
                 .map(second -> second.getValue().percentiles().p999Ms())
                 .max(Double::compare)
                 .orElse(null);
+    }
+
+    @Nullable
+    Double rushWaitTo400Ms() {
+        Map<Integer, Spread> seconds = new TreeMap<>(bySecond);
+        seconds.putAll(to400Ms.bySecond);
+        return rushWaitMs(seconds);
     }
 
     /** The time up to which every 10 ms of the last three seconds had 99.9% of its bids acknowledged. */

@@ -7,6 +7,7 @@ import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.crypto.group.Group;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.host.Niceness;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.bid.Sealer;
@@ -56,6 +57,8 @@ public final class LoadHost implements AutoCloseable {
 
     /** Reading the revealed set is heavy, so it waits until other load hosts have had time to see the results. */
     private static final long COURTESY_MS = 3_000;
+
+    private static final int COMPILER_NICENESS = 12;
 
     private record Standing(Client client, int shard) {}
 
@@ -188,6 +191,8 @@ public final class LoadHost implements AutoCloseable {
             if (count > 1 && collectsWithoutPausing()) {
                 collectAt(clock, -COLLECT_BEFORE_CLOSE_MS);
             }
+            // On one core the compiler would otherwise take half of it from a burst.
+            var _ = sealed.done().thenRun(() -> Niceness.setFor("C2 Compiler", COMPILER_NICENESS));
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
             replay.run(day.endsMs(), reads);
             if (index >= cluster.size()) {

@@ -8,6 +8,8 @@ import gavel.core.host.CloseTimes;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
+import gavel.core.message.TallyMessage;
 import gavel.core.receipt.Sender;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -17,6 +19,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.tally.RowsStored;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.world.Agenda;
@@ -26,13 +29,17 @@ import gavel.rehearsal.sim.world.Machine;
 import gavel.rehearsal.sim.world.Network;
 import gavel.rehearsal.sim.world.Scale;
 import gavel.rehearsal.sim.world.Weather;
+import gavel.wire.Wire;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -42,7 +49,7 @@ import java.util.stream.Stream;
 /**
  * What a calm close costs each process, with machines 20 ms apart and a bid on every lot in every shard, so that cuts,
  * tallies and the result have their real sizes. It counts from the close until every process has the settlement. The
- * arguments of {@link #main} are validators, quorum, shards and lots.
+ * arguments of {@link #main} are validators, quorum, shards and lots, and optionally those of {@link Slowness}.
  */
 final class ShardCosts implements Machine.Operator {
     /** Messages and bytes, sent and received together. */
@@ -57,6 +64,16 @@ final class ShardCosts implements Machine.Operator {
         }
     }
 
+    /**
+     * What small machines add.
+     *
+     * @param nsPerByte how long a tally or a result keeps its sender busy, and its receiver
+     * @param lagMs the most by which a process finishes the opening later than the quickest
+     */
+    record Slowness(long nsPerByte, int lagMs) {
+        static final Slowness NONE = new Slowness(0, 0);
+    }
+
     private static final long BIDDING_NS = 600 * MS;
 
     /** How long each bid that got a receipt only after the close had waited. */
@@ -69,6 +86,8 @@ final class ShardCosts implements Machine.Operator {
             .findFirst()
             .orElseThrow();
     private final Keys keys;
+    private final Slowness slowness;
+    private final Map<Peer, Long> linkFreeNs = new HashMap<>();
     private final Map<Peer, Machine> machines = new LinkedHashMap<>();
     private final Map<Peer, Map<String, Traffic>> traffic = new LinkedHashMap<>();
     private final Map<Peer, Long> busyNs = new LinkedHashMap<>();
@@ -77,6 +96,11 @@ final class ShardCosts implements Machine.Operator {
     private int orders;
 
     ShardCosts(Size size, int lots) {
+        this(size, lots, Slowness.NONE);
+    }
+
+    ShardCosts(Size size, int lots, Slowness slowness) {
+        this.slowness = slowness;
         keys = Keys.of(size);
         Network network = new Network(agenda, new Weather(0, 0, 0, 10 * MS, MS, MS, 2_000), dice.fork());
         network.tap(this::count);
@@ -102,7 +126,8 @@ final class ShardCosts implements Machine.Operator {
 
     public static void main(String[] arguments) {
         int[] given = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
-        System.out.println(new ShardCosts(new Size(given[0], given[1], given[2]), given[3]).table());
+        Slowness slowness = given.length > 4 ? new Slowness(given[4], given[5]) : Slowness.NONE;
+        System.out.println(new ShardCosts(new Size(given[0], given[1], given[2]), given[3], slowness).table());
     }
 
     /** The most that any one process sent and received. */
@@ -132,7 +157,31 @@ final class ShardCosts implements Machine.Operator {
         Peer peer = machine.peer();
         Validator validator = new Validator(
                 keys.cluster(), peer, keys.identity(peer.validator()), keys.share(peer.validator()), host);
-        return new Machine.Program(validator, validator::onMessage);
+        long lagNs = new SplittableRandom(peer.hashCode()).nextInt(slowness.lagMs() + 1) * MS;
+        return new Machine.Program(validator, (from, message) -> {
+            long delayNs = switch (message) {
+                case TallyMessage.Gives(var value)
+                when !(value instanceof RowsStored) -> transferNs(from, peer, message);
+                case OpeningMessage.Release _ -> lagNs;
+                default -> 0;
+            };
+            if (delayNs == 0) {
+                validator.onMessage(from, message);
+            } else {
+                host.after(Duration.ofNanos(delayNs), () -> validator.onMessage(from, message));
+            }
+        });
+    }
+
+    private long transferNs(Peer from, Peer to, Message message) {
+        long tookNs = Wire.encode(Message.class, message).length * slowness.nsPerByte();
+        long doneNs = 0;
+        for (Peer end : List.of(from, to)) {
+            long freeNs = Math.max(agenda.nowNs(), linkFreeNs.getOrDefault(end, 0L)) + tookNs;
+            linkFreeNs.put(end, freeNs);
+            doneNs = Math.max(doneNs, freeNs);
+        }
+        return doneNs - agenda.nowNs();
     }
 
     @Override
