@@ -1,6 +1,7 @@
 package gavel.node.warm;
 
 import gavel.core.host.Host;
+import gavel.crypto.field.ShortHashes;
 import gavel.crypto.group.Group;
 import gavel.node.Seat;
 import gavel.node.host.Niceness;
@@ -101,6 +102,7 @@ public final class WarmUp implements AutoCloseable {
             awaitReady();
             long startNs = System.nanoTime();
             awaitVectors();
+            ShortHashes.warmUp();
             giveWay();
             int requests = practiseNicely();
             // What the practice left in the old generation would otherwise be collected during a real auction.
