@@ -31,6 +31,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [The book of lines](book-of-lines.md) | how validators count deposits and room, and what becomes of an auction left open |
 | [The entry's layout](entry-layout.md) | one layout serves a quantity, sets and links |
 | [Clearing](clearing.md) | divisible lots in two passes, credit limits and sets |
+| [Confidential results](confidential-results.md) | salted rows, one nameless curve, and who may read what |
 | [Withdrawn lots](withdrawn-lots.md) | the exchange takes lots out, with the deadline of a bar |
 | [Bars](bars.md) | a suspension or a revocation reaches open auctions |
 | [Names and repeats](names-and-repeats.md) | a command's words name one listing |

@@ -37,7 +37,7 @@ Lots are independent, so the first divides by the cores.
 | a process that missed the passes | that number is in the result, so the result alone lets it work out its rows | keeping the passes alive after the settlement, or storing them |
 | what a row won | stated on its page, with its status | leaving it to readers. They would need the listing's minutes, and the account's rows on every other lot |
 | charges | signed with each shard's word that its rows are stored | in the result, where every reader would fetch 40,000 of them, and the results would wait for the sums |
-| the demand curve | readers add up the verified rows | a signed curve for each lot. Confidential results will need one, and it takes whole curves across shards |
+| the demand curve | readers add up the verified rows | a signed curve for each lot. [Confidential results](confidential-results.md) have one, and it takes whole curves across shards |
 
 **Whole lots do not take the passes.** They share the judging of rows and the order of ties (`OpenedRows`). But the winner pays its own bid and is named, and the best bid of each shard already decides it
 in one pass. Sending them through two more would only make the standard day slower.
@@ -48,14 +48,15 @@ not give it costs up to a second at each crossing.
 
 **The real day again,** on four validators in two shards (`PublishedDayTest`): all 24 prices and 1,921 awards are as published, and the audit passes.
 
-**Processor time.** The passes and the filling take 1.8 to 2.4 s of one thread for 6 million bids, or 0.6 s on four cores. The credit limit takes 7.4 to 8.5 s, which is most of the 3 s for
-results even on four. It follows each key's slots through memory, and the rule itself is under half of that. Two attempts did not help:
+**Processor time.** The passes and the filling take 1.8 to 2.4 s of one thread for 6 million bids, or 0.6 s on four cores. The credit limit first took 7.4 to 8.5 s, which is most of the 3 s for
+results even on four. It followed each key's slots through memory, and the rule itself is under half of that. Only the last attempt helped:
 
 | attempt | s for 6 million |
 | --- | --- |
 | first version, which ranked all the bids of an account that is over its limit | 5.9 to 6.3 |
-| ranking only those at the amount where the funds run out (kept). The register had become a quarter wider meanwhile, so the gain, if any, is unmeasured | 7.4 to 8.5 |
+| ranking only those at the amount where the funds run out. The register had become a quarter wider meanwhile, so the gain, if any, is unmeasured | 7.4 to 8.5 |
 | eight scans in the order of memory, each gathering an eighth of the accounts | 80 to 106. I had guessed 3, and did not find the cause |
+| one scan by lot that deals the bids into groups of accounts (`ExposedBids`), with a radix sort in the rule. This replaced the second | 1.4, 2.7 and 1.6, against 6.7, 5.8 and 9.5 just before it on a busy machine, and 0.8 to 1.4 in quieter runs. It holds 24 bytes for each bid meanwhile |
 
 ## In the rehearsal
 

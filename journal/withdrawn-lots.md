@@ -24,5 +24,6 @@ A bid's file and a lot's file both have a `quantity`. Traders make the first fro
 Timing a file of 50,000 lots with borders and delivery times left one of four validators behind for good. The order was under the API's 16 MiB, but decoded it was over the 36 MiB that a peer's message may take,
 so only validators that had it from the exchange could log it. I guessed that half as many lots would do. The listing then takes 27 MB, but the result takes 49 MB with 64 shards, since it has each shard's part at the margin.
 So such an auction has at most 18,000 lots, which is 187 borders in quarters of an hour. `HeavyFramesTest` holds both against the limit.
+The ledger later bounded lots times shards, which made room for 28,000. At 30,000 the result is 37.3 MB, and has no slack left. More would need a listing and a result in several messages.
 
 On three shared cores that also ran the four validators, in one run each, `exchange list` took 2.4 s for 10 lots and 9.0 s for 18,000. `exchange rows` took 1.1 s for 1,921 rows and 3.7 s for 100,000.
