@@ -159,6 +159,24 @@ nobody down. So the rule now limits what large accounts have together, and goes 
 
 The last row is worse. But deposits come back, so those accounts could always have chosen the row above.
 
+### A portion for every account
+
+That form gave the large accounts their three fifths first come first served, so whoever came later was left with the small accounts' 500th. The same three fifths are now
+a hundred portions and a pool. These are `RoomTest`'s standard days after a hundred accounts with any funds. It made no difference whether they came together or in turn.
+
+| portion, pool | bids lost; traders that lost any; the busiest gets | the same with six lanes full | 25 honest desks with no allowance get |
+| --- | --- | --- | --- |
+| none, 60% (before) | 230,000; 32; 4,410 | 275,000; 62; 3,118 | 5.0 million |
+| 1/200, 25% | 159,000; 91; 29,879 | 352,000; all; 21,346 | 3.3 million |
+| **1/250, 20%** | 67,000; 3; 23,868 | 96,000; 13; 17,038 | 2.7 million |
+
+The last column is the price: room that is held back for latecomers lies idle. Accounts without funds now stop at 15%, so that they cannot empty the pool.
+An account also gets its first 16 entries at each validator in every auction, whatever it has in others.
+
+No choice loses nothing. 101 portions of 75,000 and the rest of the day are 9.5 million with every validator up, and a shard holds 9. A limit near 14 million would do, and
+would put the 30 s for results at risk. Two other ways were weighed and not built. Room that is released only near the close would pass the test, whose greedy accounts come first,
+and would not stop those that wait. Room kept by what an account used on earlier days does nothing on the first day, and by the second the greedy have a history too.
+
 ### What liars can leave for the close
 
 With the larger limit, six liars' lanes held 2.57 million entries where they had held 1.03. They need record none, so the opening sees none before the cut, and `busy` does

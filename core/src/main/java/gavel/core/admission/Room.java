@@ -27,11 +27,19 @@ public final class Room {
 
     private static final int PARTS_OF_THE_LAST = 500;
 
-    /** Accounts with over a 500th of the lanes each are large. Together they leave room for all but a standard day's busiest. */
-    private static final int PERCENT_FOR_THE_LARGE = 60;
+    /** Such a part of the lanes is an account's <i>portion</i>, which a hundred greedy accounts cannot take from it. */
+    private static final int PORTIONS = 250;
 
-    /** Those that have more entries than their funds back stop sooner, and leave room for the busiest too. */
-    private static final int PERCENT_FOR_THE_UNBACKED = 25;
+    private static final int GREEDY_ACCOUNTS = 100;
+
+    /** What those can get, with their portions. The rest holds a standard day. */
+    private static final int PERCENT_FOR_THE_GREEDY = 60;
+
+    /** Accounts with over a 500th of the lanes each are large. Once they have this, one needs the funds to back its entries. */
+    private static final int PERCENT_FOR_THE_UNBACKED = 15;
+
+    /** What an account may take in an auction, however much it has in others. */
+    private static final int FIRST_IN_AN_AUCTION = 16;
 
     /** The guards and commits that an account can still send when it has no room. */
     private static final int SPARE_GUARDS = 16;
@@ -96,11 +104,13 @@ public final class Room {
     private final Set<VerifyingKey> large = new HashSet<>();
 
     private int takenByTheLarge;
+    private int takenPastPortions;
 
     /** One auction's use of the room. */
     final class Lease {
         private final Taken here = new Taken();
         private int mostOfASmallAccount;
+        private int portion;
 
         boolean fits(Need need, Supply supply) {
             return placeFor(need, supply) != Place.COMMON || hasCommonRoom(need, supply);
@@ -109,6 +119,7 @@ public final class Room {
         /** It takes the room whether or not the entry {@link #fits}, since an earlier boot's entries have it already. */
         void take(Need need, Supply supply) {
             mostOfASmallAccount = supply.limit() / PARTS_OF_THE_LAST;
+            portion = supply.limit() / PORTIONS;
             Place place = placeFor(need, supply);
             if (need.beginsBatch()) {
                 add(need.key(), placeForBatch(need, place, supply), FOR_A_BATCH);
@@ -153,6 +164,7 @@ public final class Room {
             inAll.add(key, place, weight);
             if (place == Place.COMMON) {
                 int own = inAll.by(key, place);
+                takenPastPortions += Math.max(own, portion) - Math.max(own - weight, portion);
                 if (large.remove(key)) {
                     takenByTheLarge -= own - weight;
                 }
@@ -162,15 +174,23 @@ public final class Room {
                 }
             }
         }
+
+        private boolean hasCommonRoom(Need need, Supply supply) {
+            int common = freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
+            int beforeTheLast = common - supply.limit() / LAST_PART;
+            long own = inAll.by(need.key(), Place.COMMON);
+            return own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common
+                    || (own * Math.min(PARTS_OF_COMMON, supply.accounts()) < beforeTheLast && mayBeLarge(own, need, supply))
+                    || (beforeTheLast > 0 && here.by(need.key(), Place.COMMON) < FIRST_IN_AN_AUCTION);
+        }
     }
 
-    private boolean hasCommonRoom(Need need, Supply supply) {
-        int common = freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
-        long own = inAll.by(need.key(), Place.COMMON);
-        long percent = own < need.backed() ? PERCENT_FOR_THE_LARGE : PERCENT_FOR_THE_UNBACKED;
-        boolean mayBeLarge = takenByTheLarge < supply.limit() * percent / 100;
-        return (mayBeLarge && own * Math.min(PARTS_OF_COMMON, supply.accounts()) < common - supply.limit() / LAST_PART)
-                || own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common;
+    private boolean mayBeLarge(long own, Need need, Supply supply) {
+        long limit = supply.limit();
+        long portion = limit / PORTIONS;
+        long pastPortions = limit * PERCENT_FOR_THE_GREEDY / 100 - portion * Math.min(GREEDY_ACCOUNTS, supply.accounts());
+        return (own < portion || takenPastPortions < pastPortions)
+                && (own < need.backed() || takenByTheLarge < limit * PERCENT_FOR_THE_UNBACKED / 100);
     }
 
     private boolean hasSpareRoom(Supply supply) {

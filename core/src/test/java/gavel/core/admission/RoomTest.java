@@ -201,13 +201,13 @@ class RoomTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"21, 40", "15, 80"})
-    void aHundredWithAllTheMoneyInTheWorldCostOnlyTheBusiestTradersAnyBid(int validators, int busiest) {
+    @CsvSource({"21, 4, 23000", "15, 15, 16000"})
+    void aHundredWithAllTheMoneyInTheWorldCostOnlyTheBusiestTradersAnyBid(int validators, int busiest, int left) {
         up = up.subList(0, validators);
         takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
         lostOfADay(STANDARD_BIDS, IN_A_RUSH);
         assertThat(lostABid.length()).isLessThan(busiest);
-        assertThat(bids[0]).isGreaterThan(2_000);
+        assertThat(bids[0]).isGreaterThan(left);
     }
 
     @Test
@@ -286,6 +286,33 @@ class RoomTest {
         lanes.free = free;
         lanes.entries = 0;
         assertThat(taken(0, Book.Kind.BID, LIMIT / VALIDATORS, IN_FILES)).isEqualTo(inTheFirst);
+    }
+
+    @Test
+    void anAccountThatHasUsedItsRoomInOneAuctionCanStillBidInTheNext() {
+        fundTheGreedy(1);
+        takeAllThereIs(1, Book.Kind.BID, IN_FILES);
+        up.forEach(lanes -> lanes.lease = lanes.room.new Lease());
+        assertThat(send(TRADERS, Book.Kind.BID, ALONE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a lower price takes room like any bid, and only withdrawals have theirs kept", withExceptions = AssertionError.class)
+    void aTraderThatHasUsedItsRoomCanLowerItsBids() {
+        int placed = taken(0, Book.Kind.BID, 30_000, IN_FILES);
+        takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
+        assertThat(taken(0, Book.Kind.BID, placed, IN_FILES)).isEqualTo(placed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the busiest traders use up their room at their usual validators", withExceptions = AssertionError.class)
+    void withSixLanesFullAndSixGreedyAccountsNobodyIsSentElsewhere() {
+        up = up.subList(0, 15);
+        fundTheGreedy(1);
+        takeAllThereIs(6, Book.Kind.BID, IN_FILES);
+        refusals = 0;
+        lostOfADay(STANDARD_BIDS, IN_A_RUSH);
+        assertThat(refusals).isZero();
     }
 
     @Test
