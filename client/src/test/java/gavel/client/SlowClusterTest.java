@@ -85,6 +85,21 @@ class SlowClusterTest extends OnScriptedCluster {
                         request -> request.validator() <= 2 && request.entries().equals(entry(2)));
     }
 
+    @Test
+    void aLateNoticeShowsThatSilenceIsNoReasonToDial() {
+        ManualTransport client = swamped(4);
+        var _ = client.send(entry(1));
+        client.runMs(1_000);
+        assertThat(client.dials - 4).isBetween(1, 5);
+
+        client.kept.getFirst().onNotice();
+        client.dials = 0;
+        client.runMs(20);
+        var _ = client.send(entry(2));
+        client.runMs(200);
+        assertThat(client.dials).isZero();
+    }
+
     private ManualTransport swamped(int connections) {
         ManualTransport client = new ManualTransport(servers.cluster, connections, 1);
         client.keeps = _ -> true;

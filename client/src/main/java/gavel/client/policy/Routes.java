@@ -41,6 +41,9 @@ public final class Routes {
     /** Until then a slow receipt shows that the connections work, and that the whole cluster may be short of time. */
     private long slowUntilNs;
 
+    /** Until then a late notice or pong shows that a silent connection need not be dead. */
+    private long laggingUntilNs;
+
     /** Bounded by the requests in flight. */
     private List<Runnable> listeners = new ArrayList<>(0);
 
@@ -48,6 +51,7 @@ public final class Routes {
         this.cluster = cluster;
         this.transport = transport;
         this.slowUntilNs = transport.monotonicNs();
+        this.laggingUntilNs = slowUntilNs;
         this.backlog = new Backlog(transport);
         this.window = new Window(cluster.size());
         this.routes =
@@ -77,6 +81,7 @@ public final class Routes {
     public void onPong(int validator) {
         long nowNs = transport.monotonicNs();
         long waitNs = to(validator).ponged(nowNs);
+        noteLag(waitNs);
         measureRoundTrip();
         if (!listeners.isEmpty()) {
             notice.took(waitNs, nowNs);
@@ -189,7 +194,7 @@ public final class Routes {
     boolean mayDialFreely() {
         long nowNs = transport.monotonicNs();
         int silent = count(route -> route.isSilent(nowNs));
-        return silent == 0 || (silent <= expendable() && silent < count(Route::isLinked));
+        return silent == 0 || (!isLagging() && silent <= expendable() && silent < count(Route::isLinked));
     }
 
     /** Whether receipts do come, but slowly. A new connection would be no quicker, and would keep a newcomer waiting. */
@@ -201,7 +206,7 @@ public final class Routes {
     boolean hasOnlySilentConnections() {
         long nowNs = transport.monotonicNs();
         int silent = count(route -> route.isOpen() && route.isSilent(nowNs));
-        return silent > 0 && silent == count(Route::isLinked);
+        return !isLagging() && silent > 0 && silent == count(Route::isLinked);
     }
 
     /** Notes a request, and returns how much longer than usual its answer may take. */
@@ -221,6 +226,7 @@ public final class Routes {
      */
     void noticed(Route route, long waitNs, boolean typical) {
         route.heard(transport.monotonicNs());
+        noteLag(waitNs);
         if (route.answeredIn(waitNs)) {
             measureRoundTrip();
         }
@@ -238,8 +244,7 @@ public final class Routes {
         boolean late = waitNs > receipt.calmNs(roundTripNs);
         if (late) {
             route.blame(Grade.SLOW, transport.monotonicNs());
-            long forNs = Math.max(slowUntilNs - transport.monotonicNs(), Math.min(3 * waitNs, Patience.MEMORY_NS));
-            slowUntilNs = transport.monotonicNs() + forNs;
+            slowUntilNs = remembered(slowUntilNs, waitNs);
         }
         if (late || !wasCopy) {
             receipt.took(waitNs, transport.monotonicNs());
@@ -267,6 +272,7 @@ public final class Routes {
             }
         }
         if (!isServedSlowly()
+ && !isLagging() && mayDialOneMore(nowNs)
                 && count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
             if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0
                     && count(Route::isOpen) > expendable() + 1) {
@@ -289,6 +295,29 @@ public final class Routes {
 
     long handshakeNs() {
         return 3 * roundTripNs;
+    }
+
+    /** Two handshakes may be with dead validators. Past that, each that is unanswered doubles the wait for the next. */
+    private boolean mayDialOneMore(long nowNs) {
+        Predicate<Route> isDialling = route -> route.isLinked() && !route.isOpen();
+        long waitNs = Math.min(handshakeNs() / 4 << count(isDialling), Deadline.LONG_NS);
+        return count(isDialling.and(route -> nowNs - route.heardNs() < waitNs)) == 0;
+    }
+
+    private boolean isLagging() {
+        return laggingUntilNs - transport.monotonicNs() > 0 && count(Route::isOpen) > 0;
+    }
+
+    private void noteLag(long waitNs) {
+        if (waitNs > 2 * calmNoticeNs()) {
+            laggingUntilNs = remembered(laggingUntilNs, waitNs);
+        }
+    }
+
+    /** A long wait says something about the next three such. */
+    private long remembered(long untilNs, long waitNs) {
+        long nowNs = transport.monotonicNs();
+        return nowNs + Math.max(untilNs - nowNs, Math.min(3 * waitNs, Patience.MEMORY_NS));
     }
 
     private int count(Predicate<Route> wanted) {
