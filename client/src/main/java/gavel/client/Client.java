@@ -21,6 +21,8 @@ import java.util.function.Function;
  * threads, so never block in a callback. Cancelling a future ends the retries behind it.
  */
 public final class Client implements AutoCloseable {
+    final QuestionSignatures questionSignatures = new QuestionSignatures();
+
     private final Network network;
     private final Loop loop;
     private final int connections;

@@ -142,7 +142,7 @@ final class EntrySearch {
     }
 
     private List<Signature> signatures() {
-        return EntryQuestion.signatures(cluster, auction.id(), key);
+        return client.questionSignatures.of(cluster, auction.id(), key);
     }
 
     private void count(Future<Sample> listing) {

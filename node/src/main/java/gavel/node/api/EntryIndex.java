@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import java.util.stream.LongStream;
+import java.util.function.IntPredicate;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -28,6 +30,8 @@ import java.util.stream.Stream;
 final class EntryIndex {
     /** Bounds the reading for one reply. */
     private static final int BATCHES_PER_PAGE = 256;
+
+    private static final long[] NO_REPEATS = {};
 
     /** @param more whether there are others that did not fit */
     record Page(Entries entries, boolean more) {}
@@ -60,6 +64,9 @@ final class EntryIndex {
         /** The prefixes of the first {@link #sorted} entries, kept so that an account that asks often costs no sorting. */
         private SlotPrefixes prefixes = SlotPrefixes.NONE;
 
+        /** A prefix for each of those entries that repeats an earlier one's. */
+        private long[] repeats = NO_REPEATS;
+
         private int sorted;
 
         void add(int row) {
@@ -83,9 +90,16 @@ final class EntryIndex {
 
         SlotPrefixes prefixes() {
             if (sorted < count) {
-                prefixes = prefixes.plus(IntStream.range(sorted, count)
+                long[] news = IntStream.range(sorted, count)
                         .filter(place -> !forged.get(place))
-                        .mapToLong(this::prefix));
+                        .mapToLong(this::prefix)
+                        .sorted()
+                        .toArray();
+                LongStream repeated = IntStream.range(0, news.length)
+                        .filter(i -> (i > 0 && news[i - 1] == news[i]) || prefixes.has(news[i]))
+                        .mapToLong(i -> news[i]);
+                repeats = LongStream.concat(Arrays.stream(repeats), repeated).toArray();
+                prefixes = prefixes.plus(Arrays.stream(news));
                 sorted = count;
             }
             return prefixes;
@@ -93,22 +107,40 @@ final class EntryIndex {
 
         void discard(int forgery) {
             forged.set(forgery);
-            prefixes = SlotPrefixes.NONE;
-            sorted = 0;
+            unsort();
         }
 
         void keepFirst(int most) {
             if (count > most) {
                 forged.clear(most, count);
                 count = most;
-                prefixes = SlotPrefixes.NONE;
-                sorted = 0;
+                unsort();
             }
         }
 
-        /** All but the known forgeries, going round from {@code first}. */
-        IntStream from(int first) {
-            return IntStream.range(0, count).map(i -> (first + i) % count).filter(place -> !forged.get(place));
+        /**
+         * The places with some of its {@link #prefixes}. An account mostly lacks only its latest entries, so the search begins
+         * at the end and stops when it has them all.
+         *
+         * @param start from 0 to 1, where among them to begin going round
+         */
+        IntStream of(SlotPrefixes wanted, double start) {
+            IntPredicate isWanted = place -> !forged.get(place) && wanted.has(prefix(place));
+            long left = wanted.size() + Arrays.stream(repeats).filter(wanted::has).count();
+            int searched = left > Limits.OWN_ENTRIES ? count : 0;
+            while (left > 0 && searched < count) {
+                left -= isWanted.test(count - ++searched) ? 1 : 0;
+            }
+            int span = searched;
+            return IntStream.range(0, span)
+                    .map(i -> count - span + ((int) (start * span) + i) % span)
+                    .filter(isWanted);
+        }
+
+        private void unsort() {
+            prefixes = SlotPrefixes.NONE;
+            repeats = NO_REPEATS;
+            sorted = 0;
         }
     }
 
@@ -177,9 +209,7 @@ final class EntryIndex {
         SlotPrefixes known = SlotPrefixes.decode(question.known());
         return read(
                 placesOf(keys)
-                        .flatMap(places -> places.from((int) (start * places.count))
-                                .filter(place -> groups.get(SlotPrefixes.group(places.prefix(place)))
-                                        && !known.has(places.prefix(place)))
+                        .flatMap(places -> places.of(places.prefixes().within(groups, known), start)
                                 .mapToObj(place -> new Place(places, place)))
                         .limit(Limits.OWN_ENTRIES + 1)
                         .toList(),

@@ -15,9 +15,13 @@ final class ReadingThread {
 
     private static final long LONGEST_GATHERING_NS = Duration.ofMillis(10).toNanos();
 
+    /** A rest costs more than most answers, and so does waking the threads that they go to next. */
+    private static final long SHORTEST_STRETCH_NS = Duration.ofMillis(1).toNanos();
+
     private final FairQueue queue;
     private final Rests rests;
     private final TimeShares shares = new TimeShares(System::nanoTime);
+    private long restedNs = System.nanoTime();
 
     ReadingThread(Executor thread, LongSupplier receiptsTakeNs, long mostWeight) {
         Executor afterGathering = turn -> thread.execute(() -> {
@@ -47,6 +51,9 @@ final class ReadingThread {
     }
 
     private void rest() {
-        LockSupport.parkNanos(rests.dueNs());
+        if (System.nanoTime() - restedNs >= SHORTEST_STRETCH_NS) {
+            LockSupport.parkNanos(rests.dueNs());
+            restedNs = System.nanoTime();
+        }
     }
 }

@@ -80,7 +80,22 @@ public final class SlotPrefixes {
     }
 
     public SlotPrefixes within(BitSet groups) {
-        return new SlotPrefixes(Arrays.stream(prefixes).filter(prefix -> groups.get(group(prefix))));
+        return within(groups, NONE);
+    }
+
+    /** Those in the groups that {@code except} lacks, in one pass over both. */
+    public SlotPrefixes within(BitSet groups, SlotPrefixes except) {
+        LongStream.Builder kept = LongStream.builder();
+        int at = 0;
+        for (long prefix : prefixes) {
+            while (at < except.size() && except.prefixes[at] < prefix) {
+                at++;
+            }
+            if ((at == except.size() || except.prefixes[at] != prefix) && groups.get(group(prefix))) {
+                kept.add(prefix);
+            }
+        }
+        return new SlotPrefixes(kept.build().toArray());
     }
 
     /**
