@@ -146,10 +146,6 @@ class ClientPolicyTest {
 
     /** The ports can take a third of the bids. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "a validator does not know how long a request lay unread, so a slow port loses bids to a quicker one",
-            withExceptions = AssertionError.class)
     void anOverloadCostsOnlyTheLatestBids() {
         Rush rush = new Rush(1);
         rush.at(-6_000, () -> rush.requestNs = 1_200_000);
