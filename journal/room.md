@@ -162,15 +162,18 @@ The last row is worse. But deposits come back, so those accounts could always ha
 ### A portion for every account
 
 That form gave the large accounts their three fifths first come first served, so whoever came later was left with the small accounts' 500th. The same three fifths are now
-a hundred portions and a pool. These are `RoomTest`'s standard days after a hundred accounts with any funds. It made no difference whether they came together or in turn.
+a hundred portions and a pool. These are `RoomTest`'s standard days after a hundred accounts with any funds. With portions it makes no difference whether they come together or in turn.
 
 | portion, pool | bids lost; traders that lost any; the busiest gets | the same with six lanes full | 25 honest desks with no allowance get |
 | --- | --- | --- | --- |
 | none, 60% (before) | 230,000; 32; 4,410 | 275,000; 62; 3,118 | 5.0 million |
 | 1/200, 25% | 159,000; 91; 29,879 | 352,000; all; 21,346 | 3.3 million |
-| **1/250, 20%** | 67,000; 3; 23,868 | 96,000; 13; 17,038 | 2.7 million |
+| 1/250, 20% | 67,000; 3; 23,868 | 96,000; 13; 17,038 | 2.7 million |
+| **1/280, 25%** | 75,000; 3; 21,500 | 108,000; 17; 15,100 | 3.0 million |
 
-The last column is the price: room that is held back for latecomers lies idle. Accounts without funds now stop at 15%, so that they cannot empty the pool.
+The last column is the price: room that is held back for latecomers lies idle. In the third row six rich accounts could empty the pool, and so cost bids that they had not before.
+The end of the pool is therefore closed to accounts with many portions, and more of it to those without funds.
+With six lanes full and six poor greedy accounts, a day still loses nothing, but sends bids on to another validator 78,000 times in place of 38,000.
 An account also gets its first 16 entries at each validator in every auction, whatever it has in others.
 
 No choice loses nothing. 101 portions of 75,000 and the rest of the day are 9.5 million with every validator up, and a shard holds 9. A limit near 14 million would do, and

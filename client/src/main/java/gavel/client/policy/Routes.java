@@ -272,7 +272,8 @@ public final class Routes {
             }
         }
         if (!isServedSlowly()
- && !isLagging() && mayDialOneMore(nowNs)
+                && !isLagging()
+                && mayDialOneMore(nowNs)
                 && count(route -> route.isLinked() && !route.isSilent(nowNs) && !except.has(route.validator)) == 0) {
             if (count(route -> !route.isLinked() && !except.has(route.validator)) == 0
                     && count(Route::isOpen) > expendable() + 1) {

@@ -28,15 +28,23 @@ public final class Room {
     private static final int PARTS_OF_THE_LAST = 500;
 
     /** Such a part of the lanes is an account's <i>portion</i>, which a hundred greedy accounts cannot take from it. */
-    private static final int PORTIONS = 250;
+    private static final int PORTIONS = 280;
 
     private static final int GREEDY_ACCOUNTS = 100;
 
-    /** What those can get, with their portions. The rest holds a standard day. */
-    private static final int PERCENT_FOR_THE_GREEDY = 60;
+    /** What those can get, which leaves room for a standard day. */
+    private static final int PERCENT_FOR_THE_GREEDY = 61;
+
+    /**
+     * Beyond their portions that is a pool. So that a handful cannot empty it, an account with more than a few portions must
+     * leave this much there, and one whose funds do not back its entries twice as much.
+     */
+    private static final int PERCENT_TO_LEAVE = 6;
+
+    private static final int FEW_PORTIONS = 8;
 
     /** Accounts with over a 500th of the lanes each are large. Once they have this, one needs the funds to back its entries. */
-    private static final int PERCENT_FOR_THE_UNBACKED = 15;
+    private static final int PERCENT_FOR_THE_UNBACKED = 25;
 
     /** What an account may take in an auction, however much it has in others. */
     private static final int FIRST_IN_AN_AUCTION = 16;
@@ -180,7 +188,8 @@ public final class Room {
             int beforeTheLast = common - supply.limit() / LAST_PART;
             long own = inAll.by(need.key(), Place.COMMON);
             return own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common
-                    || (own * Math.min(PARTS_OF_COMMON, supply.accounts()) < beforeTheLast && mayBeLarge(own, need, supply))
+                    || (own * Math.min(PARTS_OF_COMMON, supply.accounts()) < beforeTheLast
+                            && mayBeLarge(own, need, supply))
                     || (beforeTheLast > 0 && here.by(need.key(), Place.COMMON) < FIRST_IN_AN_AUCTION);
         }
     }
@@ -188,9 +197,12 @@ public final class Room {
     private boolean mayBeLarge(long own, Need need, Supply supply) {
         long limit = supply.limit();
         long portion = limit / PORTIONS;
-        long pastPortions = limit * PERCENT_FOR_THE_GREEDY / 100 - portion * Math.min(GREEDY_ACCOUNTS, supply.accounts());
-        return (own < portion || takenPastPortions < pastPortions)
-                && (own < need.backed() || takenByTheLarge < limit * PERCENT_FOR_THE_UNBACKED / 100);
+        boolean isBacked = own < need.backed();
+        int toLeave = !isBacked ? 2 * PERCENT_TO_LEAVE : own < FEW_PORTIONS * portion ? 0 : PERCENT_TO_LEAVE;
+        long pool = limit * (PERCENT_FOR_THE_GREEDY - toLeave) / 100
+                - portion * Math.min(GREEDY_ACCOUNTS, supply.accounts());
+        return (own < portion || takenPastPortions < pool)
+                && (isBacked || takenByTheLarge < limit * PERCENT_FOR_THE_UNBACKED / 100);
     }
 
     private boolean hasSpareRoom(Supply supply) {

@@ -201,7 +201,7 @@ class RoomTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"21, 4, 23000", "15, 15, 16000"})
+    @CsvSource({"21, 4, 21000", "15, 20, 15000"})
     void aHundredWithAllTheMoneyInTheWorldCostOnlyTheBusiestTradersAnyBid(int validators, int busiest, int left) {
         up = up.subList(0, validators);
         takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
@@ -280,8 +280,9 @@ class RoomTest {
         int inTheFirst = taken(0, Book.Kind.BID, LIMIT / VALIDATORS, IN_FILES);
         Room.Lease first = lanes.lease;
         lanes.lease = lanes.room.new Lease();
-        assertThat(send(0, Book.Kind.BID, IN_FILES)).isFalse();
+        assertThat(taken(0, Book.Kind.BID, inTheFirst, IN_FILES)).isBetween(1, 16);
 
+        lanes.lease.release();
         first.release();
         lanes.free = free;
         lanes.entries = 0;
@@ -297,7 +298,9 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a lower price takes room like any bid, and only withdrawals have theirs kept", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a lower price takes room like any bid, and only withdrawals have theirs kept",
+            withExceptions = AssertionError.class)
     void aTraderThatHasUsedItsRoomCanLowerItsBids() {
         int placed = taken(0, Book.Kind.BID, 30_000, IN_FILES);
         takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
@@ -305,7 +308,9 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the busiest traders use up their room at their usual validators", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the busiest traders use up their room at their usual validators",
+            withExceptions = AssertionError.class)
     void withSixLanesFullAndSixGreedyAccountsNobodyIsSentElsewhere() {
         up = up.subList(0, 15);
         fundTheGreedy(1);

@@ -1,7 +1,5 @@
 package gavel.node.api;
 
-import java.util.stream.LongStream;
-import java.util.function.IntPredicate;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -20,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -126,7 +126,8 @@ final class EntryIndex {
          */
         IntStream of(SlotPrefixes wanted, double start) {
             IntPredicate isWanted = place -> !forged.get(place) && wanted.has(prefix(place));
-            long left = wanted.size() + Arrays.stream(repeats).filter(wanted::has).count();
+            long left =
+                    wanted.size() + Arrays.stream(repeats).filter(wanted::has).count();
             int searched = left > Limits.OWN_ENTRIES ? count : 0;
             while (left > 0 && searched < count) {
                 left -= isWanted.test(count - ++searched) ? 1 : 0;

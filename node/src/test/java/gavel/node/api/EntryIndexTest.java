@@ -79,7 +79,9 @@ class EntryIndexTest {
 
             SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
             assertThat(index.sums(KEYS, SALT)).isNotEqualTo(known.sums(SALT));
-            assertThat(firstPage(index, false).entries()).as("the first and the last share a slot").isEqualTo(all);
+            assertThat(firstPage(index, false).entries())
+                    .as("the first and the last share a slot")
+                    .isEqualTo(all);
             assertThat(firstPage(index, true).entries()).isEqualTo(real);
             assertThat(index.sums(KEYS, SALT)).isEqualTo(known.sums(SALT));
         }
