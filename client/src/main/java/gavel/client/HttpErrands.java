@@ -43,7 +43,7 @@ final class HttpErrands implements Errands {
         this.auction = auction;
         this.closeNs = closeNs;
         this.shard = shard;
-        this.url = Urls.entries(auction);
+        this.url = Urls.entries(auction) + "?abridged=1";
     }
 
     @Override
@@ -65,7 +65,7 @@ final class HttpErrands implements Errands {
     public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
         Link link = links.to(validator);
         link.submit(
-                Call.post(withinNs == 0 ? url : url + "?withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries)
+                Call.post(withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries)
                         .answeredIn(mostBytes(entries.length / Entries.SIZE)),
                 listener::onNotice,
                 reply -> read(reply, listener),
@@ -130,7 +130,7 @@ final class HttpErrands implements Errands {
     /** Returns what the loop must then do. */
     private static Runnable decode(Reply reply, Listener listener) {
         try {
-            Answers answers = reply.as(Answers.class);
+            Answers answers = reply.as(Answers.class).completed();
             return () -> listener.onAnswers(answers);
         } catch (MalformedException e) {
             return () -> listener.onFailure(false);

@@ -42,6 +42,32 @@ public final class MerkleTree {
             return used == siblings.size() ? Optional.of(ROOT.hash(count, node)) : Optional.empty();
         }
 
+        /** Without the highest siblings that {@code other} has too. Neighbours' paths differ in two, on average. */
+        public Path abridged(Path other) {
+            int own = siblings.size();
+            for (int theirs = other.siblings.size();
+                    own > 0 && theirs > 0 && siblings.get(own - 1).equals(other.siblings.get(theirs - 1));
+                    theirs--) {
+                own--;
+            }
+            return new Path(index, count, siblings.subList(0, own));
+        }
+
+        /** Undoes {@link #abridged}. A path that is whole, or that {@code other} cannot complete, stays as it is. */
+        public Path completed(Path other) {
+            int missing = -siblings.size();
+            for (int at = index, last = count - 1; last > 0; at /= 2, last /= 2) {
+                missing += (at ^ 1) <= last ? 1 : 0;
+            }
+            int theirs = other.siblings.size();
+            if (missing <= 0 || missing > theirs) {
+                return this;
+            }
+            List<Digest> all = new ArrayList<>(siblings);
+            all.addAll(other.siblings.subList(theirs - missing, theirs));
+            return new Path(index, count, List.copyOf(all));
+        }
+
         public boolean proves(Digest leaf, Digest root) {
             return root(leaf).filter(root::equals).isPresent();
         }

@@ -29,6 +29,34 @@ class MerkleTreeTest {
     }
 
     @Test
+    void anAbridgedPathIsCompletedByAnyPathThatItWasAbridgedBy() {
+        List<MerkleTree.Path> paths = IntStream.rangeClosed(1, 13)
+                .boxed()
+                .flatMap(count -> pathsOf(count).stream())
+                .toList();
+        for (MerkleTree.Path path : paths) {
+            assertThat(paths)
+                    .allMatch(other -> path.abridged(other).completed(other).equals(path));
+        }
+    }
+
+    @Test
+    void neighboursKeepTwoSiblingsOnAverage() {
+        List<MerkleTree.Path> paths = pathsOf(1000);
+        int kept = IntStream.range(1, paths.size())
+                .map(i -> paths.get(i).abridged(paths.get(i - 1)).siblings().size())
+                .sum();
+
+        assertThat(kept).isLessThan(2 * paths.size());
+    }
+
+    private static List<MerkleTree.Path> pathsOf(int count) {
+        MerkleTree tree =
+                MerkleTree.of(IntStream.range(0, count).mapToObj(LEAF::hash).toList());
+        return IntStream.range(0, count).mapToObj(tree::path).toList();
+    }
+
+    @Test
     void theEmptyTreeIsNotTheTreeOfAZeroLeaf() {
         assertThat(MerkleTree.of(List.of()).root())
                 .isNotEqualTo(MerkleTree.of(List.of(Digest.ZERO)).root());

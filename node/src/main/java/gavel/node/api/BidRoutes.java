@@ -57,8 +57,11 @@ final class BidRoutes {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
             long arrivedNs = System.nanoTime();
             requireAny(entries.count());
+            boolean abridged =
+                    entries.count() > 1 && request.number("abridged", 1).orElse(0) == 1;
             metrics.received(entries.count());
-            Consumer<Answers> reply = answers -> answer(request, entries, answers, arrivedNs);
+            Consumer<Answers> reply =
+                    answers -> answer(request, entries, abridged ? answers.abridged() : answers, arrivedNs);
             if (withinMs.isPresent() && expectedMs() > withinMs.get()) {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));

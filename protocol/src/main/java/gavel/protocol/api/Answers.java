@@ -4,8 +4,10 @@ import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.MerkleTree;
 import gavel.wire.Tag;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /**
  * What one validator says of some entries or slots, in the order asked. Receipts from one batch share its certificate.
@@ -45,5 +47,30 @@ public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) 
 
     public Receipt receipt(Acknowledged answer) {
         return new Receipt(certificates.get(answer.certificate()), answer.path());
+    }
+
+    /** Each path leaves out the siblings that it shares with the one before. A burst's answers shrink to a quarter. */
+    public Answers abridged() {
+        List<Answer> brief = new ArrayList<>(answers);
+        for (int i = brief.size() - 1; i > 0; i--) {
+            rewrite(brief, i, MerkleTree.Path::abridged);
+        }
+        return new Answers(certificates, brief);
+    }
+
+    /** Undoes {@link #abridged}. */
+    public Answers completed() {
+        List<Answer> whole = new ArrayList<>(answers);
+        for (int i = 1; i < whole.size(); i++) {
+            rewrite(whole, i, MerkleTree.Path::completed);
+        }
+        return new Answers(certificates, whole);
+    }
+
+    private static void rewrite(List<Answer> answers, int at, BinaryOperator<MerkleTree.Path> givenThePrevious) {
+        if (answers.get(at) instanceof Acknowledged(int certificate, var path)
+                && answers.get(at - 1) instanceof Acknowledged(var _, var previous)) {
+            answers.set(at, new Acknowledged(certificate, givenThePrevious.apply(path, previous)));
+        }
     }
 }
