@@ -4,14 +4,16 @@ import gavel.protocol.bid.LineRules;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
-import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link Scope} of sweeps and conditional changes to the {@link Lines}. It visits only the keys that sent one. */
@@ -47,25 +49,33 @@ final class Scopes {
     void apply(IntPredicate isOnALine) {
         Lines lines = register.lines();
         Sets sets = register.sets();
-        keys.stream().forEach(key -> {
-            int[] slots =
-                    Arrays.stream(register.slotsOfKey(key)).filter(isOnALine).toArray();
-            NavigableSet<Precedence> books = new TreeSet<>();
-            Map<Integer, NavigableSet<Precedence>> byLot = new HashMap<>();
-            for (int slot : slots) {
-                if (sweeps.get(slot)) {
-                    byLot.computeIfAbsent(register.lot(slot), _ -> new TreeSet<>())
-                            .add(date(slot));
-                } else if (sets.isInCompleteSet(slot) && sets.index(slot) == 0 && sweeps.get(sets.commitOf(slot))) {
-                    books.add(date(slot));
-                }
-            }
-            for (int top : Arrays.stream(slots)
-                    .filter(slot -> !lines.isOverridden(slot))
-                    .toArray()) {
-                rebuild(lines.downFrom(top).toArray(), new Sweeps(books, byLot.getOrDefault(register.lot(top), books)));
-            }
+        Map<Long, NavigableSet<Precedence>> dates = new HashMap<>();
+        sweeps.stream().forEach(sweep -> {
+            boolean isCommit = register.lot(sweep) == register.lots();
+            (isCommit ? sets.firstMember(sweep) : OptionalInt.of(sweep))
+                    .ifPresent(slot -> dates.computeIfAbsent(reach(slot, register.lot(sweep)), _ -> new TreeSet<>())
+                            .add(date(slot)));
         });
+        int[] tops = keys.isEmpty()
+                ? new int[0]
+                : register.slots()
+                        .filter(slot ->
+                                !lines.isOverridden(slot) && keys.get(register.key(slot)) && isOnALine.test(slot))
+                        .toArray();
+        for (int top : tops) {
+            Sweeps swept = new Sweeps(
+                    dates.getOrDefault(reach(top, register.lots()), Collections.emptyNavigableSet()),
+                    dates.getOrDefault(reach(top, register.lot(top)), Collections.emptyNavigableSet()));
+            int[] downwards = lines.downFrom(top).toArray();
+            rebuild(
+                    Arrays.stream(downwards).anyMatch(conditional::get) ? withoutLapsed(downwards, swept) : downwards,
+                    swept);
+        }
+    }
+
+    /** Names the slot's key and a lot. Commits have the one after the last. */
+    private long reach(int slot, int lot) {
+        return (long) register.key(slot) * (register.lots() + 1) + lot;
     }
 
     /** The dates of all that sweeps one lot. */
@@ -82,9 +92,22 @@ final class Scopes {
         }
     }
 
-    /** Goes up a line. It starts afresh after a sweep, and leaves out the changes that lapse. */
+    /** Parts a line wherever a sweep lies between two of its slots. */
     private void rebuild(int[] downwards, Sweeps swept) {
         Lines lines = register.lines();
+        for (int i = 0; i < downwards.length; i++) {
+            Precedence sweep = swept.lastBefore(date(downwards[i]));
+            boolean isLowest = i + 1 == downwards.length || (sweep != null && sweep.overrides(date(downwards[i + 1])));
+            lines.bury(downwards[i], isLowest ? LineRules.NONE : downwards[i + 1]);
+        }
+        if (downwards.length > 0 && !swept.hasAnyAfter(date(downwards[0]))) {
+            lines.uncover(downwards[0]);
+        }
+    }
+
+    /** Takes the changes that lapse off their line, and returns the rest. */
+    private int[] withoutLapsed(int[] downwards, Sweeps swept) {
+        BitSet lapsed = new BitSet();
         int top = LineRules.NONE;
         // The revision at which a bid on this line last ended.
         long ended = 0;
@@ -101,8 +124,10 @@ final class Scopes {
             boolean displaces = top != LineRules.NONE && register.mark(top) != register.mark(slot);
             long end = displaces ? register.revision(top) : ended;
             boolean lapses = conditional.get(slot) && (successors.get(slot) ? broken : end) > seen.get(slot, 0);
-            lines.bury(slot, lapses ? LineRules.NONE : top);
-            if (!lapses) {
+            if (lapses) {
+                register.lines().bury(slot, LineRules.NONE);
+                lapsed.set(i);
+            } else {
                 boolean reprices = top != LineRules.NONE
                         && !displaces
                         && !register.isWithdrawal(top)
@@ -112,12 +137,13 @@ final class Scopes {
                 top = slot;
             }
         }
-        if (top != LineRules.NONE && !swept.hasAnyAfter(date(top))) {
-            lines.uncover(top);
-        }
+        return IntStream.range(0, downwards.length)
+                .filter(i -> !lapsed.get(i))
+                .map(i -> downwards[i])
+                .toArray();
     }
 
     private Precedence date(int slot) {
-        return new Precedence(register.revision(slot), register.sets().tag(slot), false, Digest.ZERO);
+        return register.sets().date(slot);
     }
 }

@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import gavel.protocol.bid.Commit;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.Arrays;
@@ -120,6 +121,15 @@ final class Sets {
 
     long tag(int slot) {
         return members.get(slot) ? sets.slot(setOf(slot)).w2() : Entries.NO_TAG;
+    }
+
+    /** Of any slot. A member's own row is left unread, since it is far from the cache. */
+    Precedence date(int slot) {
+        if (!members.get(slot)) {
+            return new Precedence(register.revision(slot), false, Digest.ZERO);
+        }
+        Digest name = sets.slot(setOf(slot));
+        return new Precedence(name.w1(), name.w2(), false, Digest.ZERO);
     }
 
     /** A member's place in its set, and otherwise 0. */

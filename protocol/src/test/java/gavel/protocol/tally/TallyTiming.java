@@ -59,7 +59,7 @@ public final class TallyTiming {
         MEGAWATTS,
         /** The same under a credit limit, which half of the accounts pass. */
         CREDIT_LIMIT,
-        /** Ten desks that send books of 10,000 as sets, again and again. The close leaves each one's last uncommitted. */
+        /** Ten desks that send books of 10,000, again and again. The close leaves each one's last uncommitted. */
         BOOKS,
         /** What liars could file: one line, in no order. */
         ONE_LINE
@@ -192,7 +192,7 @@ public final class TallyTiming {
                 entries.add(bid(book % desks, 0, Optional.of(Commit.of(slots).slots()), Revision.LEAST + book, random));
                 SET_FIELDS.put(
                         entries.getLast().slot(),
-                        bytes -> bytes.put(Entries.KIND_AT, (byte) 3)
+                        bytes -> bytes.put(Entries.KIND_AT, (byte) 19)
                                 .putLong(Entries.TAG_AT, 1)
                                 .putInt(Entries.INDEX_AT, rows)
                                 .putLong(Entries.DEPOSIT_AT, 0)
