@@ -21,6 +21,9 @@ At first only changes in the last 3 s were conditional. Making every unread chan
 an unseen earlier one. It also exposed a hole: an unread new bid went above its sender's dated withdrawal, and so above a bid that the withdrawal would have spared. Such a bid is now a *successor*,
 with a condition of its own. Refusing it would have cost one machine's bids in an outage, and letting it lapse with the withdrawal fails when that is never sent.
 
+A tester then found two wrong charges in the client. A change of a bid that itself lacked its date lapsed for an earlier book, and the bid was dated without it. Such a change now waits for its date too.
+And a lot's withdrawal was never sent once a new bid had its line, since only last words were. It is now copied to a spare line.
+
 ## What lost
 
 These were weighed on paper.

@@ -200,7 +200,7 @@ final class Booking {
                 line,
                 Optional.empty(),
                 Money.ZERO,
-                line.top().map(top -> top.mark).orElse(Entries.NO_MARK),
+                line.top().filter(_ -> line.isLive()).map(top -> top.mark).orElse(Word.GUARD),
                 reference);
         if (line.isLive()) {
             withdrawals.add(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));

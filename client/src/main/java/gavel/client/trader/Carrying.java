@@ -3,6 +3,8 @@ package gavel.client.trader;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.util.ArrayList;
@@ -24,6 +26,9 @@ final class Carrying {
      * @param obstacle no consent removes it
      */
     record Check(Optional<String> obstacle, List<Slip> slips) {}
+
+    /** For the copy of a sweep whose own line has a later word. */
+    private static final Line SPARE = new Line(-1, -1);
 
     private final Planner planner;
     private final View view;
@@ -74,9 +79,16 @@ final class Carrying {
 
     /**
      * Changes that no cancelled listing took go with any request, unless that has a step for the same line. One that needs
-     * more funds does not, since it could stop the request.
+     * more funds does not, since it could stop the request. A withdrawal of a whole lot goes with any request about that lot.
      */
     void takeAlong(List<Step> steps) {
+        steps.stream()
+                .map(Step::lot)
+                .distinct()
+                .flatMap(lot -> view.listings().stream()
+                        .flatMap(listing -> listing.lines().sweeps(lot)))
+                .filter(sweep -> view.line(sweep.id).awaits(sweep))
+                .forEach(sweep -> finish(view.line(sweep.id), sweep));
         List<Words> cancelled = view.listings().subList(0, view.listings().size() - 1);
         if (!cancelled.isEmpty()) {
             Set<LineId> planned = steps.stream().map(Verdicts::line).collect(Collectors.toSet());
@@ -104,6 +116,18 @@ final class Carrying {
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
     void finish(LineView line, Word word) {
+        if (word.id.equals(line.id()) && isBuried(word)) {
+            planner.copy(new Draft(
+                    new LineId(word.id.lot(), SPARE),
+                    new Revision(word.precedence.revision()),
+                    Entries.NO_MARK,
+                    Optional.empty(),
+                    Money.ZERO,
+                    "",
+                    word.origin(),
+                    Scope.SWEEP));
+            return;
+        }
         if (view.counts(word)) {
             planner.send(word);
             return;
@@ -119,6 +143,12 @@ final class Carrying {
                 view.reference(named),
                 word.origin(),
                 word.id.equals(line.id()) ? word.scope() : Scope.LINE));
+    }
+
+    /** Whether it is a sweep that has lost its line. It still has the lot's other bids to end. */
+    private boolean isBuried(Word word) {
+        LineView line = view.line(word.id);
+        return word.sweeps() && (planner.buries(line) || !line.top().equals(Optional.of(word)));
     }
 
     Money deposit(Word word) {

@@ -47,6 +47,10 @@ final class LineIndex {
                 .flatMap(line -> line.stream().filter(word -> word.id.equals(line.getLast().id)));
     }
 
+    List<Word> withLapsed(LineId id) {
+        return byLot.getOrDefault(id.lot(), Map.of()).getOrDefault(id.line(), List.of());
+    }
+
     Stream<Word> sweeps(String lot) {
         return Stream.concat(books.stream(), sweepsByLot.getOrDefault(lot, List.of()).stream());
     }
@@ -108,8 +112,14 @@ final class LineIndex {
     }
 
     private void insert(List<Word> line, Word word) {
-        boolean onTop = line.isEmpty() || highestFirst.compare(word, line.getFirst()) < 0;
-        int position = onTop ? -1 : Collections.binarySearch(line, word, highestFirst);
+        LineId id = line.isEmpty() ? word.id : line.getLast().id;
+        // A sweep ends nothing of its own date on another line.
+        Comparator<Word> order = (one, other) -> one.id.equals(id) != other.id.equals(id)
+                        && one.precedence.date().equals(other.precedence.date())
+                ? Boolean.compare(other.id.equals(id), one.id.equals(id))
+                : highestFirst.compare(one, other);
+        boolean onTop = line.isEmpty() || order.compare(word, line.getFirst()) < 0;
+        int position = onTop ? -1 : Collections.binarySearch(line, word, order);
         if (position < 0) {
             line.add(-position - 1, word);
         }

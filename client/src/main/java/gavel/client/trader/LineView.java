@@ -158,11 +158,13 @@ final class LineView {
     }
 
     /**
-     * Whether it is a last word of this folder's that is to be sent without a new request. A bid that does not count waits
+     * Whether it is a last word or sweep of this folder's that is to be sent without a new request. A bid that does not count waits
      * for the trader to place it again, unless it overrides one that may stand. A book waits whole.
      */
     boolean awaits(Word word) {
-        if (!word.isOwn() || word.isProven() || !top().equals(Optional.of(word))) {
+        if (!word.isOwn()
+                || word.isProven()
+                || (word.sweeps() ? view.hasSweepFor(word) : !top().equals(Optional.of(word)))) {
             return false;
         }
         return view.counts(word)

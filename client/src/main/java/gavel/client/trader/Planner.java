@@ -203,7 +203,12 @@ final class Planner {
             return new Scope.Conditional(unchecked.seen(), unchecked.isSuccessor() || reach == Reach.NOTHING);
         }
         long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
-        return reach == Reach.ITS_BID && timing.timed() && !timing.mayHaveSlept() && seen < Revision.MOST
+        // A bid that lacks its date may yet rise above a sweep, and its change must then rise with it.
+        return reach == Reach.ITS_BID
+                        && line.top().filter(Word::isUntimed).isEmpty()
+                        && timing.timed()
+                        && !timing.mayHaveSlept()
+                        && seen < Revision.MOST
                 ? new Scope.Conditional(seen, false)
                 : Scope.LINE;
     }
@@ -219,6 +224,12 @@ final class Planner {
             copy(new Draft(
                     first.id(), revision, Word.GUARD, Optional.empty(), Money.ZERO, "", Origin.ELSEWHERE, Scope.LINE));
         }
+    }
+
+    /** Whether the plan gives the line a word that does not sweep. */
+    boolean buries(LineView line) {
+        Draft draft = drafts.get(line.id());
+        return draft != null && !draft.scope().equals(Scope.SWEEP);
     }
 
     boolean hasSaid(LineView line) {

@@ -222,6 +222,18 @@ final class View {
                         .findFirst());
     }
 
+    /** Whether another sweep does this one's work, and has its receipt or is this folder's to send. */
+    boolean hasSweepFor(Word sweep) {
+        Comparator<Word> copiesLast = Comparator.<Word, Precedence>comparing(word -> word.precedence.date())
+                .thenComparing(word -> -age(word))
+                .thenComparing(word -> word.id.line());
+        return listings.stream()
+                .flatMap(listing -> listing.lines().sweeps(sweep.id.lot()))
+                .filter(other -> copiesLast.compare(other, sweep) > 0 && counts(other) && !isVoid(other))
+                .anyMatch(other ->
+                        other.isProven() || (other.isOwn() && (!other.hasFailed() || other.hasOriginOf(sweep))));
+    }
+
     /** The lines that have only void words. */
     Stream<LineView> voidLines() {
         return lots().map(this::lot)

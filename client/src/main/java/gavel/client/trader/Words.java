@@ -194,7 +194,7 @@ final class Words {
 
     /** Those that lack their date, unless this folder has sealed a higher one on their line. */
     Collection<Word> untimed() {
-        untimed.removeIf(word -> on(word.id.lot()).getOrDefault(word.id.line(), List.of()).stream()
+        untimed.removeIf(word -> lines.withLapsed(word.id).stream()
                 .anyMatch(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence)));
         return untimed;
     }

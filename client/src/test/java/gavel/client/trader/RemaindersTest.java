@@ -10,6 +10,8 @@ import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the trader meant stands, though its machine could not read what came before. */
 class RemaindersTest {
@@ -145,5 +147,37 @@ class RemaindersTest {
         assertThat(auction.standing()).containsExactly("north 70", "south 50");
         main.resend();
         assertThat(main.list()).containsExactly("north 70 acknowledged", "south 50 acknowledged");
+    }
+
+    @Test
+    void bidsFromAnOutageDoNotOutliveTheirOwnChangesAfterAnUnseenBook() {
+        main.list();
+        other.send(new Request.Book(List.of()));
+        main.send(Way.OUTAGE, place(wish("north", 390, "a"), wish("south", 370, "b")));
+        main.send(Way.OUTAGE, replace("a", 50));
+        main.send(Way.OUTAGE, withdraw("b"));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,resend", "false,resend", "true,repeat", "true,postpone", "false,postpone"})
+    void aLotsWithdrawalIsSentThoughANewBidHasTakenItsLine(boolean sameMachine, String then) {
+        main.send(place("north", 100));
+        other.send(place("north", 390), Slip.Kind.FURTHER);
+        main.send(Way.OUTAGE, withdraw("north"));
+        Request next = place(wish("north", 50, "").onLine("1"));
+        var _ = sameMachine ? main.send(Way.OUTAGE, next) : other.send(next);
+        switch (then) {
+            case "resend" -> main.resend();
+            case "repeat" -> main.send(next);
+            default -> {
+                auction.postpone();
+                other.send(PaperAuction.again());
+                main.send(PaperAuction.again());
+            }
+        }
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(Planner.finishing(main.setting(Way.CONFIRMED)).drafts()).isEmpty();
     }
 }
