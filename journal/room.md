@@ -176,6 +176,9 @@ The end of the pool is therefore closed to accounts with many portions, and more
 With six lanes full and six poor greedy accounts, a day still loses nothing, but sends bids on to another validator 78,000 times in place of 38,000.
 An account also gets its first 16 entries at each validator in every auction, whatever it has in others.
 
+Books of 10,000 rows had met `no_room` inside the default allowance on a small cluster. In the model the cause is the sixth, which is 132,000 entries with heaps of 512 MB. With the pool to hold
+the greedy back, it is now a third. Smaller heaps, such as those of `cluster up`, still stop short of 200,000 unless an allowance is set.
+
 No choice loses nothing. 101 portions of 75,000 and the rest of the day are 9.5 million with every validator up, and a shard holds 9. A limit near 14 million would do, and
 would put the 30 s for results at risk. Two other ways were weighed and not built. Room that is released only near the close would pass the test, whose greedy accounts come first,
 and would not stop those that wait. Room kept by what an account used on earlier days does nothing on the first day, and by the second the greedy have a history too.

@@ -19,8 +19,8 @@ public final class Room {
     /** A batch takes room itself, and so does the one that records it. Its first entry pays for both. */
     static final int FOR_A_BATCH = 2 * ShardLimits.ENTRIES_PER_BATCH;
 
-    /** With a sixth of the common room, a standard day's busiest trader needs only its usual validators, even with 7 down. */
-    private static final int PARTS_OF_COMMON = 6;
+    /** With a third of the free room, an account can use its default allowance even with heaps of 512 MB. */
+    private static final int PARTS_OF_COMMON = 3;
 
     /** The last ninth of the lanes goes in parts so small that 40,000 accounts can still place their first bids. */
     private static final int LAST_PART = 9;

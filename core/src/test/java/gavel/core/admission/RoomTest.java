@@ -321,6 +321,19 @@ class RoomTest {
     }
 
     @Test
+    void withHeapsOf512MbOneOfTenAccountsGetsItsDefaultAllowanceIn() {
+        KeptRoom kept = new KeptRoom(ShardLimits.entriesIn(512 << 20), 4, 3);
+        Room.Lease lease = new Room().new Lease();
+        int free = kept.limit() / 4 + ShardLimits.withdrawalsPerOwner(kept.limit(), 3);
+        for (int bid = 0; bid < EntryAllowances.DEFAULT / 4; bid++) {
+            Room.Need need = new Room.Need(KEYS.getFirst(), Book.Kind.BID, 0, 0, bid % IN_FILES == 0);
+            Room.Supply supply = kept.supply(free - bid, allowed, 10);
+            assertThat(lease.fits(need, supply)).as("after %d bids", 4 * bid).isTrue();
+            lease.take(need, supply);
+        }
+    }
+
+    @Test
     void aQuarterOfAMillionBidsASecondFitForTenSeconds() {
         assertThat(lostOfADay(2_500_000, 120)).isZero();
     }
