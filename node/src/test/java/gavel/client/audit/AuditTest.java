@@ -174,7 +174,7 @@ class AuditTest extends OnExportedDays {
 
     @Test
     void aTraderCannotExportEveryonesBalances() {
-        assertThat(days.refusal).hasMessageContaining("only the exchange may read the log");
+        assertThat(days.refusal).hasMessageContaining("only the exchange may read this");
     }
 
     @Test
