@@ -28,3 +28,12 @@ Two warm validators took 1.5 million bids in 41 s, on the same four cores of a b
 
 I had expected the pauses to fall as the survivors did. On shared cores most of a pause is the collector's threads waiting for a core.
 What still survives is the 8,000 bids that this load keeps in flight.
+
+The gain is on a large day. Five cold validators with four cores each took 6 million bids at 46,000 a second, and were then restarted. One of a validator's 221 pauses was over 20 ms.
+An overloaded day of 1.5 million on the same machine, one run each, had 72 such pauses before, of up to 93 ms, and 19 with slabs, of up to 46 ms.
+
+## Marking without end
+
+On 21 machines with 3,200 MiB of heap, a day of 6 million bids was marked 21 times, and the collector's threads took a tenth of the processor time after the close.
+The warm-up had turned off the free room that G1 adds after a marking, so that its reserve would not overshoot. The heap therefore stayed just larger than the day,
+and so always above the threshold. Each new slab could then start a marking. The warm-up now turns that room on again when it ends.

@@ -4,7 +4,6 @@ import static gavel.core.bidding.Batches.CLOSE_MS;
 import static gavel.core.bidding.Batches.after;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.first;
-import static gavel.core.bidding.Batches.times;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.NetworkedHost;
@@ -46,17 +45,6 @@ class LastMomentsTest {
         Batch missed = first(bid(1));
         bench.certify(missed, 5);
         assertThat(bench.propose(after(missed, bid(2)))).contains("vote 2.1#2");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "a process reads every stored entry before it does anything else, so a start takes longer the fuller the shard",
-            withExceptions = AssertionError.class)
-    void aStartDoesNotWaitForTheStoredEntriesToBeRead() {
-        Entries stored = times(1_000, bid(1));
-        bench.makeFirm(first(stored), 5);
-        assertThat(bench.restarted().host.bytesScanned).isLessThan(stored.bytes().length);
     }
 
     @Test

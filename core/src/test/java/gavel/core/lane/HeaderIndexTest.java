@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeaderIndexTest {
     private final Bench bench = new Bench();
@@ -39,6 +40,18 @@ class HeaderIndexTest {
         assertThat(held.stream().filter(batch -> batch.body().bringBack().isPresent()))
                 .hasSizeGreaterThan(50);
         assertThat(held).map(Held::entries).isEqualTo(sent);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a start files every stored entry again, so results take longer the fuller the shard",
+            withExceptions = AssertionError.class)
+    void aStartNeverNeedsTheOlderEntries() {
+        Bench again = bench.restarted();
+        again.runWithPeers(1_000);
+        assertThat(again.lanes.heldBatches(0).stream()
+                        .filter(batch -> batch.body().bringBack().isPresent()))
+                .hasSizeGreaterThan(50);
     }
 
     @Test

@@ -109,7 +109,7 @@ public final class WarmUp implements AutoCloseable {
             giveWay();
             System.gc();
             HeapReserve.take(MemoryLimits.ofThisJvm().reserveBytes(), this::giveWay);
-            
+
             LOG.info(
                     "warmed up with {} practice requests in {} s",
                     requests,

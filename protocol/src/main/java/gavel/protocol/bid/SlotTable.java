@@ -83,9 +83,11 @@ public final class SlotTable {
     }
 
     /** For a table of keys. */
-public void prefetchKeys(Entries entries, int from, int to) { prefetch(from, to, i -> words(entries.key(i))); }
+    public void prefetchKeys(Entries entries, int from, int to) {
+        prefetch(from, to, i -> words(entries.key(i)));
+    }
 
-public Digest slot(int number) {
+    public Digest slot(int number) {
         return rows.digest(number);
     }
 

@@ -1,14 +1,14 @@
 package gavel.protocol.tally;
 
-import gavel.wire.Digest;
-import java.util.function.IntFunction;
 import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -51,9 +51,11 @@ final class Lines implements LineRules.Table {
     }
 
     /** See {@link Cells#prefetch}. */
-void prefetch(int from, int to, IntFunction<Digest> lines) { cells.prefetch(SlotTable.hashes(from, to, lines, register.salt())); }
+    void prefetch(int from, int to, IntFunction<Digest> lines) {
+        cells.prefetch(SlotTable.hashes(from, to, lines, register.salt()));
+    }
 
-/** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
+    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
     void putInOrder(BitSet absent) {
         disordered.andNot(overridden);
         BitSet buried = (BitSet) absent.clone();
@@ -140,7 +142,11 @@ void prefetch(int from, int to, IntFunction<Digest> lines) { cells.prefetch(Slot
         }
     }
 
-    private boolean isOnLine(int filed, int slot, Line line) { return register.key(filed) == register.key(slot) && register.lot(filed) == register.lot(slot) && register.line(filed).equals(line); }
+    private boolean isOnLine(int filed, int slot, Line line) {
+        return register.key(filed) == register.key(slot)
+                && register.lot(filed) == register.lot(slot)
+                && register.line(filed).equals(line);
+    }
 
     private boolean overrides(int slot, int other) {
         return register.precedence(slot).overrides(register.precedence(other));

@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -111,7 +112,7 @@ class RegisterSizeTest {
 
     private static Stream<?> partsOf(Object whole) {
         return switch (whole) {
-            case Object[] array -> Arrays.stream(array);
+            case Object[] array -> Arrays.stream(array).filter(Objects::nonNull);
             case Collection<?> collection -> collection.stream();
             case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
             default ->
