@@ -247,6 +247,7 @@ public final class Admission {
         }
         abreast.helper().ifPresent(helper -> {
             List<Arrival> passed = queue.removeBy(abreast.earliestNs());
+            passed.removeIf(arrival -> awaitElsewhere(arrival) || refuseForItsAccount(arrival));
             if (!passed.isEmpty()) {
                 self.host().mark(Mark.PASSED_ENTRIES_ON);
                 self.send(helper, new LaneMessage.Passed(replica.auction(), Arrival.entries(passed)));
@@ -254,6 +255,13 @@ public final class Admission {
                 self.repeat(Timer.LOOKUP_LOOK.duration(), () -> lookFor(passed, untilNs));
             }
         });
+    }
+
+    /** A helper's refusal would not reach the client, whose whole request would wait in vain. */
+    private boolean refuseForItsAccount(Arrival arrival) {
+        Optional<Reason> refusal = allotment.objection(arrival.source().account(), arrival.entry(), arrival.slot());
+        refusal.ifPresent(arrival.seat()::refuse);
+        return refusal.isPresent();
     }
 
     /** Says whether to look again. The helper may yet propose them, so none of them can be refused. */

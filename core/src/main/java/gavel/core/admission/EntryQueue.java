@@ -121,15 +121,14 @@ final class EntryQueue {
         return host.monotonicNs() - (checkedHeadsNs.isEmpty() ? uncheckedHeadNs() : checkedHeadsNs.element());
     }
 
-    /** Takes out a request's worth of those whose turn is no later than that. */
+    /**
+     * Takes out a request's worth of those whose turn is no later than that. They are checked, since forgeries would make this
+     * validator suspect at the one that it gives them to.
+     */
     List<Arrival> removeBy(long untilNs) {
         List<Arrival> removed = new ArrayList<>();
-        while (removed.size() < Limits.ENTRIES && host.monotonicNs() - waitedNs() - untilNs < 0) {
-            Optional<Arrival> next = poll().or(() -> unchecked.poll(untilNs));
-            if (next.isEmpty()) {
-                break;
-            }
-            removed.add(next.get());
+        while (removed.size() < Limits.ENTRIES && !checked.isEmpty() && checkedHeadsNs.element() - untilNs < 0) {
+            removed.add(poll().orElseThrow());
         }
         return removed;
     }

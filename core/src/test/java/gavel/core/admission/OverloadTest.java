@@ -1,6 +1,7 @@
 package gavel.core.admission;
 
 import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.FUNDS;
 import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.first;
@@ -53,8 +54,9 @@ class OverloadTest {
     }
 
     @Test
-    void aLaneThatAloneIsStalledPassesABidOnAndGivesItsReceipt() {
+    void aLaneThatAloneIsStalledPassesOnlyAGoodBidOnAndGivesItsReceipt() {
         stall();
+        bench.send(3, all(forged(bid(3)), bid(FUNDS + 1)));
         Reply reply = bench.send(2, bid);
         bench.run(600);
         assertThat(bench.host.take(LaneMessage.Passed.class)).containsExactly(new LaneMessage.Passed(AUCTION, bid));
