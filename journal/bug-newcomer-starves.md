@@ -29,7 +29,9 @@ The test found it. In an outage a client now dials whenever every connection is 
 
 **Tests.** `SlowClusterTest` and `RestsTest`.
 
-## Still open: an overload is not fair
+## An overload was not fair
+
+[A later design](oldest-first.md) mended most of this.
 
 Past capacity, bids up to 13 s old miss while later ones count. A validator refuses what has waited a second, and the bid loses its place.
 `ClientPolicyTest.anOverloadCostsOnlyTheLatestBids` shows the same unfairness with overloaded ports, and is expected to fail.

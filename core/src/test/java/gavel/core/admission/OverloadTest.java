@@ -15,6 +15,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The queues of four validators act as one. A quorum can do without one of them. */
 class OverloadTest {
@@ -94,6 +95,20 @@ class OverloadTest {
         bench.send(1, bid(2));
         bench.hear(2, new LaneMessage.Passed(AUCTION, all(forged(bid(3)), bid)));
         assertThat(bench.ownEntries()).isEqualTo(bid);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a validator knows when a bid reached it, and not when it was sent",
+            withExceptions = AssertionError.class)
+    void aBidThatWasHeldUpOnItsWayGoesAheadOfALaterOne() {
+        Entries later = bid(2);
+        tellOfOldBids(2, 3);
+        bench.send(2, later);
+        tellOfOldBids(2, 3);
+        bench.send(1, bid);
+        bench.runWithPeers(1_200);
+        assertThat(bench.ownEntries()).isEqualTo(all(bid, later));
     }
 
     private void stall() {
