@@ -79,16 +79,20 @@ final class Attempt {
         this.answers = collect(List.of());
     }
 
-    /** Whether its chunk has a combination, or since it began the blinds have opened, one of its bids was barred, or it has gone stale. */
+    ChunkState state() {
+return state;
+}
+
+/** Whether its chunk has a combination, or since it began the blinds have opened or one of its bids was barred. */
     boolean isOver() {
         return state.isCombined()
                 || form != parts.blinds().form()
                 || !skipped.hasAll(parts.heads().forbidden(state.id))
-                || isStale();
+                ;
     }
 
     /** Share work may have stood still for the last seconds of bidding, while links took most of its heads away. */
-    private boolean isStale() {
+    boolean isStale() {
         return proposals == 0
                 && 2 * shares.size() < self.cluster().quorum()
                 && parts.turns().closed()

@@ -87,7 +87,7 @@ final class Chunks {
 
     /** Ends the wait of the chunks that were held back for long enough. */
     void releaseDue() {
-        deferral.takeDue(turns.closed()).forEach(this::makeDue);
+        deferral.takeDue(turns.closed(), finder).forEach(this::makeDue);
     }
 
     /** The entries in whole chunks, less the heads that have no combination. */

@@ -52,10 +52,15 @@ final class Deferral {
         return waiting.isEmpty();
     }
 
-    /** The chunks that have waited long enough, the oldest first. After the close that is all. */
-    List<ChunkState> takeDue(boolean closed) {
+    /**
+ * The chunks that have waited long enough, the oldest first. The wait counts only as far as the bids have been seen.
+ * After the close it ends once nearly all have.
+ */
+List<ChunkState> takeDue(boolean closed, HeadFinder finder) {
+long seenNs = finder.seenUntilNs();
+boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2);
         List<ChunkState> due = new ArrayList<>();
-        while (!waiting.isEmpty() && (closed || isDue(waiting.first().source.stampNs()))) {
+        while (!waiting.isEmpty() && (all || isDue(waiting.first().source.stampNs(), seenNs))) {
             due.add(waiting.removeFirst());
         }
         return due;
@@ -84,8 +89,8 @@ final class Deferral {
     }
 
     /** A longer wait would save a few more shares, but would crowd the work together just when receipts need the cores. */
-    private boolean isDue(long stampNs) {
+    private boolean isDue(long stampNs, long seenNs) {
         long spareNs = closeNs - Timer.LAST_SECONDS.ns() - stampNs;
-        return self.host().wallNs() - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs / 2);
+        return seenNs - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs / 2);
     }
 }

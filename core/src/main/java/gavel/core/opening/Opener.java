@@ -31,6 +31,7 @@ final class Opener {
     /** Ends the attempts that are no longer needed, and starts those that are due. */
     void advance() {
         attempts.values().removeIf(Attempt::isOver);
+List.copyOf(attempts.values()).stream().filter(Attempt::isStale).map(Attempt::state).forEach(this::begin);
         if (attempts.size() >= MAX_ATTEMPTS
                 || !parts.self().active()
                 || !parts.peers().quorate()
@@ -46,12 +47,14 @@ final class Opener {
         for (ChunkState state : due) {
             if (attempts.size() < (turns.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
                 turns.take(state);
-                Attempt attempt = new Attempt(parts, state, review);
-                attempts.put(state.id, attempt);
-                attempt.step();
-            }
-        }
-    }
+                begin(state);
+}}}
+
+private void begin(ChunkState state) {
+Attempt attempt = new Attempt(parts, state, review);
+attempts.put(state.id, attempt);
+attempt.step();
+}
 
     void tick() {
         List.copyOf(attempts.values()).forEach(Attempt::step);

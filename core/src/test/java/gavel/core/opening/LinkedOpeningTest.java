@@ -46,6 +46,16 @@ class LinkedOpeningTest {
     }
 
     @Test
+void oldChunksStillWaitWhileTheBidsThatMayLinkToThemHaveNotBeenSeen() {
+all.living().forEach(member -> member.host.skewNs = ofSeconds(6).toNanos());
+all.agenda.runFor(ofMillis(900));
+assertThat(all.sent(Shared.class)).isNotEmpty();
+assertThat(ofTheChain(all)).isEmpty();
+all.agenda.runFor(ofSeconds(2));
+assertThat(ofTheChain(all)).isNotEmpty();
+}
+
+@Test
     void anEarlyShareCountsForNothingOnceALinkDecidesItsBid() {
         Openings voided = new Openings(new Day(5, 7, 30, Duration.ZERO).withFalseLinkTo(Day.BUSY, 3), 1);
         voided.close();
