@@ -176,9 +176,9 @@ final class Codecs {
 
     private static Codec packed(int size) {
         return Codec.of(
-                in -> take(in, count(in, size) * size),
+                in -> new Bytes(take(in, count(in, size) * size)),
                 (v, out) -> {
-                    byte[] bytes = (byte[]) v;
+                    byte[] bytes = ((Bytes) v).array();
                     out.putInt(bytes.length / size);
                     out.put(bytes);
                 },

@@ -6,7 +6,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a {@code byte[]} that holds a list's encoded values, which all have one size. It is encoded exactly as that list is, so
+ * Marks {@link Bytes} that hold a list's encoded values, which all have one size. It is encoded exactly as that list is, so
  * its count is of values and not of bytes. Reading and writing it is one copy.
  */
 @Retention(RetentionPolicy.RUNTIME)

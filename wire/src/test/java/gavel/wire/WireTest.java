@@ -38,7 +38,7 @@ public class WireTest {
 
     public record Numbers(List<Integer> values) {}
 
-    public record PackedNumbers(@Packed(Integer.BYTES) byte[] values) {}
+    public record PackedNumbers(@Packed(Integer.BYTES) Bytes values) {}
 
     @Test
     void aPackedListHasTheBytesOfAPlainOneAndCannotClaimMoreThanThereAre() {

@@ -80,15 +80,14 @@ final class Attempt {
     }
 
     ChunkState state() {
-return state;
-}
+        return state;
+    }
 
-/** Whether its chunk has a combination, or since it began the blinds have opened or one of its bids was barred. */
+    /** Whether its chunk has a combination, or since it began the blinds have opened or one of its bids was barred. */
     boolean isOver() {
         return state.isCombined()
                 || form != parts.blinds().form()
-                || !skipped.hasAll(parts.heads().forbidden(state.id))
-                ;
+                || !skipped.hasAll(parts.heads().forbidden(state.id));
     }
 
     /** Share work may have stood still for the last seconds of bidding, while links took most of its heads away. */

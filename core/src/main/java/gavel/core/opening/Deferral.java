@@ -53,12 +53,12 @@ final class Deferral {
     }
 
     /**
- * The chunks that have waited long enough, the oldest first. The wait counts only as far as the bids have been seen.
- * After the close it ends once nearly all have.
- */
-List<ChunkState> takeDue(boolean closed, HeadFinder finder) {
-long seenNs = finder.seenUntilNs();
-boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2);
+     * The chunks that have waited long enough, the oldest first. The wait counts only as far as the bids have been seen.
+     * After the close it ends once nearly all have.
+     */
+    List<ChunkState> takeDue(boolean closed, HeadFinder finder) {
+        long seenNs = finder.seenUntilNs();
+        boolean all = finder.isFinal() || (closed && seenNs > closeNs - Timer.LINK_WAIT.ns() / 2);
         List<ChunkState> due = new ArrayList<>();
         while (!waiting.isEmpty() && (all || isDue(waiting.first().source.stampNs(), seenNs))) {
             due.add(waiting.removeFirst());

@@ -33,8 +33,8 @@ final class HeadFinder {
     private final Map<LaneId, Integer> filedBatches = new HashMap<>();
     private Heads heads = Heads.NONE;
     private int knownBars;
-private long latestStampNs;
-private long filedAtNs;
+    private long latestStampNs;
+    private long filedAtNs;
     private boolean isFinal;
     private boolean filing;
     private boolean pausing;
@@ -48,7 +48,7 @@ private long filedAtNs;
         this.table =
                 new HeadTable(auction.bidders()::isBarred, self.host().random().nextLong(), self.heapSpace());
         this.filedAtNs = self.host().monotonicNs();
-this.knownBars = auction.bidders().barCount();
+        this.knownBars = auction.bidders().barCount();
     }
 
     Heads heads() {
@@ -61,13 +61,13 @@ this.knownBars = auction.bidders().barCount();
     }
 
     /** Until when it has seen the bids, and so their links. On a full machine that can be seconds ago. */
-long seenUntilNs() {
-long wallNs = self.host().wallNs();
-boolean isQuiet = !filing && self.host().monotonicNs() - filedAtNs > Timer.LINK_WAIT.ns();
-return isQuiet ? wallNs : Math.min(wallNs, latestStampNs);
-}
+    long seenUntilNs() {
+        long wallNs = self.host().wallNs();
+        boolean isQuiet = !filing && self.host().monotonicNs() - filedAtNs > Timer.LINK_WAIT.ns();
+        return isQuiet ? wallNs : Math.min(wallNs, latestStampNs);
+    }
 
-/** Hands over the table, once it is final, so that its memory is freed when the links have been followed. */
+    /** Hands over the table, once it is final, so that its memory is freed when the links have been followed. */
     Optional<HeadTable> takeTable() {
         Optional<HeadTable> taken = Optional.ofNullable(table).filter(_ -> isFinal);
         taken.ifPresent(_ -> table = null);
@@ -100,8 +100,10 @@ return isQuiet ? wallNs : Math.min(wallNs, latestStampNs);
                         found -> {
                             filing = false;
                             heads = found;
-filedAtNs = self.host().monotonicNs();
-latestStampNs = batches.stream().mapToLong(checked -> checked.batch().stampNs()).reduce(latestStampNs, Math::max);
+                            filedAtNs = self.host().monotonicNs();
+                            latestStampNs = batches.stream()
+                                    .mapToLong(checked -> checked.batch().stampNs())
+                                    .reduce(latestStampNs, Math::max);
                             isFinal = last;
                             pause();
                             onChange.onHeads(newBars || last);

@@ -31,7 +31,10 @@ final class Opener {
     /** Ends the attempts that are no longer needed, and starts those that are due. */
     void advance() {
         attempts.values().removeIf(Attempt::isOver);
-List.copyOf(attempts.values()).stream().filter(Attempt::isStale).map(Attempt::state).forEach(this::begin);
+        List.copyOf(attempts.values()).stream()
+                .filter(Attempt::isStale)
+                .map(Attempt::state)
+                .forEach(this::begin);
         if (attempts.size() >= MAX_ATTEMPTS
                 || !parts.self().active()
                 || !parts.peers().quorate()
@@ -48,13 +51,15 @@ List.copyOf(attempts.values()).stream().filter(Attempt::isStale).map(Attempt::st
             if (attempts.size() < (turns.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
                 turns.take(state);
                 begin(state);
-}}}
+            }
+        }
+    }
 
-private void begin(ChunkState state) {
-Attempt attempt = new Attempt(parts, state, review);
-attempts.put(state.id, attempt);
-attempt.step();
-}
+    private void begin(ChunkState state) {
+        Attempt attempt = new Attempt(parts, state, review);
+        attempts.put(state.id, attempt);
+        attempt.step();
+    }
 
     void tick() {
         List.copyOf(attempts.values()).forEach(Attempt::step);

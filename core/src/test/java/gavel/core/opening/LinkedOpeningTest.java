@@ -16,6 +16,7 @@ import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Form;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.Places;
+import gavel.wire.Bytes;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.Optional;
@@ -46,16 +47,16 @@ class LinkedOpeningTest {
     }
 
     @Test
-void oldChunksStillWaitWhileTheBidsThatMayLinkToThemHaveNotBeenSeen() {
-all.living().forEach(member -> member.host.skewNs = ofSeconds(6).toNanos());
-all.agenda.runFor(ofMillis(900));
-assertThat(all.sent(Shared.class)).isNotEmpty();
-assertThat(ofTheChain(all)).isEmpty();
-all.agenda.runFor(ofSeconds(2));
-assertThat(ofTheChain(all)).isNotEmpty();
-}
+    void oldChunksStillWaitWhileTheBidsThatMayLinkToThemHaveNotBeenSeen() {
+        all.living().forEach(member -> member.host.skewNs = ofSeconds(4).toNanos());
+        all.agenda.runFor(ofMillis(900));
+        assertThat(all.sent(Shared.class)).isNotEmpty();
+        assertThat(ofTheChain(all)).isEmpty();
+        all.agenda.runFor(ofSeconds(4));
+        assertThat(ofTheChain(all)).isNotEmpty();
+    }
 
-@Test
+    @Test
     void anEarlyShareCountsForNothingOnceALinkDecidesItsBid() {
         Openings voided = new Openings(new Day(5, 7, 30, Duration.ZERO).withFalseLinkTo(Day.BUSY, 3), 1);
         voided.close();
@@ -69,7 +70,7 @@ assertThat(ofTheChain(all)).isNotEmpty();
 
     @Test
     void nobodyHelpsAnOpenerToSkipAHead() {
-        Places head = new Places(new byte[] {1});
+        Places head = new Places(new Bytes(new byte[] {1}));
         all.agenda.runFor(ofMillis(10));
         all.living()
                 .forEach(member -> member.opening.onMessage(

@@ -43,7 +43,7 @@ final class Schemas {
             case "long", "Long" -> "{type: integer, format: int64}";
             case "boolean", "Boolean" -> "{type: boolean}";
             case "String" -> "{type: string}";
-            case "byte[]" -> "{type: string, contentEncoding: base16}";
+            case "byte[]", "Bytes" -> "{type: string, contentEncoding: base16}";
             default -> "{$ref: \"" + OpenApi.SCHEMAS + define(plain) + "\"}";
         };
     }

@@ -25,6 +25,7 @@ import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import gavel.protocol.Money;
+import gavel.wire.Bytes;
 import gavel.wire.Fixed;
 import gavel.wire.Wire;
 import java.io.IOException;
@@ -49,6 +50,8 @@ final class JsonConventions extends SimpleModule {
         addSerializer(Fixed.class, writer(value -> HEX.formatHex(value.bytes())));
         addSerializer(byte[].class, writer(HEX::formatHex));
         addDeserializer(byte[].class, reader(HEX::parseHex));
+        addSerializer(Bytes.class, writer(bytes -> HEX.formatHex(bytes.array())));
+        addDeserializer(Bytes.class, reader(hex -> new Bytes(HEX.parseHex(hex))));
         addSerializer(Money.class, writer(Money::toString));
         addDeserializer(Money.class, reader(JsonConventions::money));
         addSerializer(Path.class, writer(Path::toString));

@@ -4,6 +4,7 @@ import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Checks;
 import gavel.protocol.quorum.Voice;
 import gavel.protocol.quorum.Vote;
+import gavel.wire.Bytes;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Packed;
@@ -26,15 +27,15 @@ public record Votes(Batches batches, Vote vote) implements Voice {
     private static final int ID_BYTES = DIGEST_AT + Digest.SIZE;
 
     /**
-     * A list of batches. A tick's lists are nearly all equal and only one of those is read, so they stay encoded. Never change the bytes.
+     * A list of batches. A tick's lists are nearly all equal and only one of those is read, so they stay encoded.
      */
-    public record Batches(@Packed(ID_BYTES) byte[] encoded) {
+    public record Batches(@Packed(ID_BYTES) Bytes encoded) {
         public Batches {
-            if (encoded.length % ID_BYTES != 0 || encoded.length > MAX_BATCHES * ID_BYTES) {
+            if (encoded.length() % ID_BYTES != 0 || encoded.length() > MAX_BATCHES * ID_BYTES) {
                 throw new IllegalArgumentException("one signature votes for at most " + MAX_BATCHES + " batches");
             }
-            ByteBuffer in = ByteBuffer.wrap(encoded);
-            for (int at = 0; at < encoded.length; at += ID_BYTES) {
+            ByteBuffer in = ByteBuffer.wrap(encoded.array());
+            for (int at = 0; at < encoded.length(); at += ID_BYTES) {
                 if (in.getInt(at) < 1 || in.getInt(at + BOOT_AT) < 1 || in.getInt(at + NUMBER_AT) < 1) {
                     throw new IllegalArgumentException("a vote names no batch");
                 }
@@ -42,37 +43,27 @@ public record Votes(Batches batches, Vote vote) implements Voice {
         }
 
         public Batches(List<BatchId> ids) {
-            this(Wire.concat(ids.toArray()));
+            this(new Bytes(Wire.concat(ids.toArray())));
         }
 
         public List<BatchId> ids() {
-            ByteBuffer in = ByteBuffer.wrap(encoded);
-            List<BatchId> ids = new ArrayList<>(encoded.length / ID_BYTES);
-            for (int at = 0; at < encoded.length; at += ID_BYTES) {
+            ByteBuffer in = ByteBuffer.wrap(encoded.array());
+            List<BatchId> ids = new ArrayList<>(encoded.length() / ID_BYTES);
+            for (int at = 0; at < encoded.length(); at += ID_BYTES) {
                 LaneId lane = new LaneId(in.getInt(at), in.getInt(at + BOOT_AT));
-                ids.add(new BatchId(lane, in.getInt(at + NUMBER_AT), Digest.read(encoded, at + DIGEST_AT)));
+                ids.add(new BatchId(lane, in.getInt(at + NUMBER_AT), Digest.read(encoded.array(), at + DIGEST_AT)));
             }
             return ids;
         }
 
         /** Whether it has the id with this encoding. */
         boolean has(byte[] id) {
-            for (int at = 0; at < encoded.length; at += ID_BYTES) {
-                if (Arrays.equals(encoded, at, at + ID_BYTES, id, 0, id.length)) {
+            for (int at = 0; at < encoded.length(); at += ID_BYTES) {
+                if (Arrays.equals(encoded.array(), at, at + ID_BYTES, id, 0, id.length)) {
                     return true;
                 }
             }
             return false;
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Batches that && Arrays.equals(encoded, that.encoded);
-        }
-
-        @Override
-        public int hashCode() {
-            return Arrays.hashCode(encoded);
         }
 
         @Override

@@ -14,7 +14,7 @@ public record OpenedBundle(List<ChunkId> chunks, List<OpenedHeads> heads) {
         chunks = bounded(chunks, heads.size());
         heads = List.copyOf(heads);
         OpenedHeads.requireFits(
-                heads.stream().mapToInt(some -> some.packed().length).sum());
+                heads.stream().mapToInt(some -> some.packed().length()).sum());
     }
 
     /** The chunks of a bundle that has so many parts. */

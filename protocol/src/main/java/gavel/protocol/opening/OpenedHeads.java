@@ -2,6 +2,7 @@ package gavel.protocol.opening;
 
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
+import gavel.wire.Bytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,9 +12,9 @@ import java.util.Optional;
 /**
  * What one chunk's heads open to, as validators hand it on. Each has one more than its cents, then twice its megawatts plus one if
  * a key follows, and then that key. A number is in groups of 7 bits with the lowest first, and a byte's top bit says that
- * another follows. Nobody may change the array.
+ * another follows.
  */
-public record OpenedHeads(byte[] packed) {
+public record OpenedHeads(Bytes packed) {
 
     private static final int MOST_HEAD_BYTES = 15 + BidKey.SIZE;
 
@@ -21,7 +22,7 @@ public record OpenedHeads(byte[] packed) {
     public record Head(Content content, Optional<BidKey> key) {}
 
     public OpenedHeads {
-        requireFits(packed.length);
+        requireFits(packed.length());
     }
 
     static void requireFits(int bytes) {
@@ -37,12 +38,12 @@ public record OpenedHeads(byte[] packed) {
             put(out, 2L * head.content().megawatts() + (head.key().isPresent() ? 1 : 0));
             head.key().ifPresent(key -> out.putLong(key.high()).putLong(key.low()));
         }
-        return new OpenedHeads(Arrays.copyOf(out.array(), out.position()));
+        return new OpenedHeads(new Bytes(Arrays.copyOf(out.array(), out.position())));
     }
 
     /** Bytes that {@link #of} did not make give nonsense, and no error. */
     public List<Head> all() {
-        ByteBuffer in = ByteBuffer.wrap(packed);
+        ByteBuffer in = ByteBuffer.wrap(packed.array());
         List<Head> heads = new ArrayList<>();
         while (in.hasRemaining()) {
             long cents = next(in) - 1;
@@ -53,21 +54,6 @@ public record OpenedHeads(byte[] packed) {
                     hasKey ? Optional.of(new BidKey(in.getLong(), in.getLong())) : Optional.empty()));
         }
         return heads;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof OpenedHeads heads && Arrays.equals(packed, heads.packed);
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(packed);
-    }
-
-    @Override
-    public String toString() {
-        return packed.length + " bytes of amounts";
     }
 
     private static long next(ByteBuffer in) {

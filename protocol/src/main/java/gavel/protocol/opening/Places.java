@@ -1,59 +1,50 @@
 package gavel.protocol.opening;
 
-import java.util.Arrays;
+import gavel.wire.Bytes;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
-/** Some of a chunk's positions, as a bitmap with position 0 in the first byte's lowest bit. Nobody may change the array. */
-public record Places(byte[] bits) {
-    public static final Places NONE = new Places(new byte[0]);
+/** Some of a chunk's positions, as a bitmap with position 0 in the first byte's lowest bit.  */
+public record Places(Bytes bits) {
+    public static final Places NONE = of(new BitSet());
 
     public Places {
-        if (bits.length > ChunkId.MAX_SIZE / Byte.SIZE || (bits.length > 0 && bits[bits.length - 1] == 0)) {
+        if (bits.length() > ChunkId.MAX_SIZE / Byte.SIZE
+                || (bits.length() > 0 && bits.array()[bits.length() - 1] == 0)) {
             throw new IllegalArgumentException("a chunk's bitmap has at most 128 bytes, and its last is not zero");
         }
     }
 
     public static Places of(BitSet positions) {
-        return new Places(positions.toByteArray());
+        return new Places(new Bytes(positions.toByteArray()));
     }
 
     public boolean isEmpty() {
-        return bits.length == 0;
+        return bits.length() == 0;
     }
 
     public int count() {
-        return BitSet.valueOf(bits).cardinality();
+        return positions().cardinality();
     }
 
     public boolean has(int position) {
-        return position / Byte.SIZE < bits.length && (bits[position / Byte.SIZE] >> position % Byte.SIZE & 1) != 0;
+        return position / Byte.SIZE < bits.length()
+                && (bits.array()[position / Byte.SIZE] >> position % Byte.SIZE & 1) != 0;
     }
 
     public boolean hasAll(Places others) {
-        return others.bits.length <= bits.length
-                && IntStream.range(0, others.bits.length).allMatch(at -> (others.bits[at] & ~bits[at]) == 0);
+        BitSet missing = others.positions();
+        missing.andNot(positions());
+        return missing.isEmpty();
     }
 
     /** The other positions of a chunk of this size, in rising order. */
     public int[] rest(int size) {
-        BitSet rest = BitSet.valueOf(bits).get(0, size);
+        BitSet rest = positions().get(0, size);
         rest.flip(0, size);
         return rest.stream().toArray();
     }
 
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof Places places && Arrays.equals(bits, places.bits);
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(bits);
-    }
-
-    @Override
-    public String toString() {
-        return count() + " places";
+    private BitSet positions() {
+        return BitSet.valueOf(bits.array());
     }
 }

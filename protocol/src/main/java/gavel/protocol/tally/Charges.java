@@ -1,8 +1,8 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.Money;
+import gavel.wire.Bytes;
 import gavel.wire.Varints;
-import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
  *
  * @param packed {@link Varints}: for each account in turn, how far its number is above the one before, and its cents
  */
-public record Charges(byte[] packed) {
+public record Charges(Bytes packed) {
     public static Charges of(SortedMap<Integer, Money> byAccount) {
         LongStream.Builder numbers = LongStream.builder();
         int last = 0;
@@ -20,12 +20,12 @@ public record Charges(byte[] packed) {
             numbers.add(charge.getKey() - last).add(charge.getValue().cents());
             last = charge.getKey();
         }
-        return new Charges(Varints.pack(numbers.build().toArray()));
+        return new Charges(new Bytes(Varints.pack(numbers.build().toArray())));
     }
 
     /** By the account's number in the order enrolled. */
     public SortedMap<Integer, Money> byAccount() {
-        long[] numbers = Varints.unpack(packed);
+        long[] numbers = Varints.unpack(packed.array());
         SortedMap<Integer, Money> charges = new TreeMap<>();
         int account = 0;
         for (int at = 0; at + 1 < numbers.length; at += 2) {
@@ -33,20 +33,5 @@ public record Charges(byte[] packed) {
             charges.put(account, new Money(numbers[at + 1]));
         }
         return charges;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof Charges charges && Arrays.equals(packed, charges.packed);
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(packed);
-    }
-
-    @Override
-    public String toString() {
-        return packed.length + " bytes of charges";
     }
 }

@@ -6,6 +6,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.opening.OpenedHeads.Head;
+import gavel.wire.Bytes;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -34,13 +35,14 @@ class OpenedHeadsTest {
     @Test
     void aUsualBidWithNoLinkTakesFourBytes() {
         assertThat(OpenedHeads.of(List.of(new Head(new Content(20_000_00, 0), Optional.empty())))
-                        .packed())
+                        .packed()
+                        .array())
                 .hasSize(4);
     }
 
     @Test
     void bytesThatEndInsideAHeadGiveNoError() {
-        assertThat(new OpenedHeads(new byte[] {8, 1, -1, -1}).all())
+        assertThat(new OpenedHeads(new Bytes(new byte[] {8, 1, -1, -1})).all())
                 .startsWith(new Head(new Content(7, 0), Optional.empty()));
     }
 }

@@ -301,7 +301,10 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("protocol.opening.HeadTable", "int words = earlyWords;", "int words = 0;"),
             bug("a hold that misses heads", ALL_OPEN_OR_NONE)
                     .on(Scene.ROUGH_MARKET)
-                    .in("core.opening.Attempt", "parts.heads().needless(state.id)", "new Places(new byte[] {-1, -1})")
+                    .in(
+                            "core.opening.Attempt",
+                            "parts.heads().needless(state.id)",
+                            "new Places(new gavel.wire.Bytes(new byte[] {-1, -1}))")
                     .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
             bug("a key that does not cover its header", NO_MASK_SERVES_TWICE)
                     .on(Scene.ROUGH_MARKET)
