@@ -22,7 +22,8 @@ an unseen earlier one. It also exposed a hole: an unread new bid went above its 
 with a condition of its own. Refusing it would have cost one machine's bids in an outage, and letting it lapse with the withdrawal fails when that is never sent.
 
 A tester then found two wrong charges in the client. A change of a bid that itself lacked its date lapsed for an earlier book, and the bid was dated without it. Such a change now waits for its date too.
-And a lot's withdrawal was never sent once a new bid had its line, since only last words were. It is now copied to a spare line.
+And a lot's withdrawal was never sent once a new bid had its line, since only last words were. It is now copied to a spare line. The same tester found that a sweep killed every later plain bid, whose revision is 0,
+and that a book after a postponement changed its rows' marks, so that unread changes lapsed.
 
 ## What lost
 

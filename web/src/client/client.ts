@@ -4,7 +4,7 @@ import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
-import { type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
 import { overLimit } from "./limit.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
@@ -29,7 +29,7 @@ export type OwnEntry = Entry &
 
 /** A line is `unconfirmed` while its last word has no receipt. That word may never count, and `place` gets it one. */
 export interface OwnLine extends LineValue<OwnEntry> {
-  state: "stands" | "unfunded" | "withdrawn" | "unconfirmed";
+  state: "stands" | "unfunded" | "withdrawn" | "unconfirmed" | "lot_withdrawn" | "cancelled";
 }
 
 type ListedLots = { id: Hex; lots: string[] };
@@ -100,6 +100,9 @@ export class Client {
    * @param fundsCents what the account's deposits may add up to, or its exposure under a credit limit
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
+    const info = this.auction(sealer.auction).catch(() =>
+      this.latest?.id === sealer.auction ? this.latest : undefined,
+    );
     const holdings = await this.time.readWith(() =>
       ofQuorum(this.cluster, this.rota.validators, (validator) =>
         holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
@@ -117,8 +120,17 @@ export class Client {
       return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
     });
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
-    const values = fundsCents === undefined ? lineValues(own) : await this.funded(sealer.auction, own, fundsCents);
-    return values.map((value) => ({ ...value, state: stateOf(value) }));
+    if ((await info)?.stage === "cancelled") {
+      return lineValues(own).map((value) => ({ ...value, state: "cancelled" }));
+    }
+    const withdrawnLots = new Set((await info)?.withdrawn);
+    const isOut = (entry: OwnEntry) => withdrawnLots.has(entry.lot) && !commitOf(entry);
+    const live = own.filter((entry) => !isOut(entry));
+    const values = fundsCents === undefined ? lineValues(live) : await this.funded(sealer.auction, live, fundsCents);
+    return [
+      ...values.map((value) => ({ ...value, state: stateOf(value) })),
+      ...lineValues(own.filter(isOut)).map((value): OwnLine => ({ ...value, state: "lot_withdrawn" })),
+    ];
   }
 
   private async funded(auction: Hex, inRankOrder: OwnEntry[], fundsCents: bigint): Promise<LineValue<OwnEntry>[]> {
@@ -126,12 +138,10 @@ export class Client {
     if (rules?.collateral !== "limit") {
       return lineValues(inRankOrder, fundsCents);
     }
-    const withdrawnLots = new Set((await this.auction(auction)).withdrawn);
+
     const values = lineValues(inRankOrder);
     const topsByTie = new Map(values.filter(({ sweptBy }) => sweptBy.length === 0).map(({ tie, top }) => [tie, top]));
-    const bids = inRankOrder
-      .flatMap((entry) => topsByTie.get(entry) ?? [])
-      .filter(({ withdrawal, lot }) => !withdrawal && !withdrawnLots.has(lot));
+    const bids = inRankOrder.flatMap((entry) => topsByTie.get(entry) ?? []).filter(({ withdrawal }) => !withdrawal);
     const unfunded = overLimit(bids, fundsCents, lots);
     return values.map((value) => ({ ...value, unfunded: unfunded.has(value.top) }));
   }

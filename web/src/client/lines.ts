@@ -104,7 +104,7 @@ export function lineValues<W extends Word>(inRankOrder: W[], fundsCents?: bigint
     .filter((line): line is [W, ...W[]] => line.length > 0)
     .sort(([a], [b]) => byRank(a, b))
     .map(([top, ...earlier]) => {
-      const sweptBy = over(top).filter((sweep) => laterFirst(sweep, top) < 0);
+      const sweptBy = over(top).filter((sweep) => top.revision > 0 && laterFirst(sweep, top) < 0);
       const cents = sweptBy.length > 0 ? 0n : top.depositCents;
       const unfunded = fundsCents !== undefined && takenCents + cents > fundsCents;
       takenCents += unfunded ? 0n : cents;

@@ -98,6 +98,8 @@ export class Sealer {
   readonly #seed: Uint8Array;
   readonly #links = { readable: new Links(), writeOnly: new Links() };
   private readonly envelopes: Envelopes;
+  /** The plain bids that it has sealed or seen, by slot. No sweep ends them, so a book withdraws each. */
+  private readonly plain = new Map<Hex, Place>();
   /** The highest revision that it has sealed or seen on each line and lot, and of the sweeps of each lot and of all. */
   private readonly revisions = new Map<string, number>();
 
@@ -120,7 +122,9 @@ export class Sealer {
     const plaintext = messageOf(draft);
     if (line === undefined && !replaces) {
       check(!reference, "a bid with a reference needs a line");
-      return this.seal(plainHeader(lot, this.key, depositCents), plaintext, true, random);
+      const plain = this.seal(plainHeader(lot, this.key, depositCents), plaintext, true, random);
+      this.see(plain);
+      return plain;
     }
     const place = this.placeOf(replaces ?? { lot, line: line as Line, reference });
     check(place.lot === lot && (!replaces || line === undefined), "a replacement keeps its bid's lot and line");
@@ -156,7 +160,12 @@ export class Sealer {
       return { ...bid, line: bid.line ?? number };
     });
     // A commit needs a member.
-    return this.sealSet(members, bids.length > 0 ? [] : [{ lot: 0, line: 1 }], true, random);
+    return this.sealSet(
+      members,
+      bids.length + this.plain.size > 0 ? [...this.plain.values()] : [{ lot: 0, line: 1 }],
+      true,
+      random,
+    );
   }
 
   private sealSet(bids: Member[], withdrawals: (Place | Entry)[], sweeps: boolean, random: Random): SealedSet {
@@ -219,6 +228,9 @@ export class Sealer {
   see(entry: Entry): void {
     check(entry.auction === this.auction, "to change a bid, pass an entry of this auction, not its slot");
     const header = headerOf(entry);
+    if (header.revision === 0) {
+      this.plain.set(entry.slot, { lot: header.lot, line: header.line });
+    }
     this.note(header, commitOf(entry) && (header.sweeps ? ["sweep"] : []));
   }
 
@@ -260,11 +272,12 @@ export class Sealer {
   }
 
   private placeOf(given: Place | Entry): { lot: number; line: Line; mark: Hex } {
-    if (typeof given === "object" && "lot" in given) {
+    if (typeof given === "object" && !("bytes" in given)) {
       return { lot: given.lot, line: given.line, mark: this.mark(given.lot, given.reference ?? "") };
     }
     this.see(given);
-    return headerOf(given);
+    const { lot, line, mark } = headerOf(given);
+    return { lot, line, mark };
   }
 
   private nextRevision(place: Place, above = lineId(place)): number {

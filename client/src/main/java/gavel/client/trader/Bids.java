@@ -10,6 +10,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.ledger.Stage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -231,7 +232,16 @@ public final class Bids {
 
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
-        List<String> unwritten = trader.stores.flush();
+        List<String> notes = new ArrayList<>(trader.stores.flush());
+        notes.addAll(auction.look(view -> view.present()
+                .lines()
+                .lapsed()
+                .filter(Word::isOwn)
+                .map(change ->
+                        "your change on %s does not count, since another machine had ended that bid or put a new one in its place"
+                                .formatted(change.id.lot()))
+                .distinct()
+                .toList()));
         // A revocation or a suspension may have put the bids out, and validators no longer tell this key.
         boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
         return auction.look(view -> new Statement(
@@ -241,6 +251,6 @@ public final class Bids {
                         .toList(),
                 view.earlier(),
                 auction.exposure(view),
-                auction.caveats(view, reading, List.of(), unwritten)));
+                auction.caveats(view, reading, List.of(), notes)));
     }
 }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
@@ -53,10 +54,7 @@ final class Booking {
     void plan() {
         Map<String, List<Integer>> byLot = planner.byLot(wishes);
         view.lots().filter(lot -> planner.unlisted(lot).isEmpty()).forEach(lot -> byLot.putIfAbsent(lot, List.of()));
-        List.copyOf(byLot.entrySet()).parallelStream()
-                .forEach(lot -> lot.getValue()
-                        .forEach(row -> marks[row] =
-                                planner.mark(lot.getKey(), wishes.get(row).reference())));
+        List.copyOf(byLot.entrySet()).parallelStream().forEach(lot -> mark(lot.getKey(), lot.getValue()));
         byLot.forEach(this::plan);
         if (members.isEmpty()) {
             // A commit needs a member.
@@ -131,14 +129,14 @@ final class Booking {
                 lot,
                 left,
                 taken,
-                top -> List.of(top.amount, mark(top)),
+                top -> List.of(top.amount, top.mark),
                 row -> List.of(Optional.of(wishes.get(row).ask()), marks[row]));
         // A change that names the reference may have to go without a read, to the line that its folder last saw.
         keepLines(
                 lot,
                 left,
                 taken,
-                top -> Optional.of(mark(top)).filter(mark -> mark != Entries.NO_MARK),
+                top -> Optional.of(top.mark).filter(mark -> mark != Entries.NO_MARK),
                 row -> Optional.of(marks[row]));
         keepLines(
                 lot,
@@ -212,10 +210,20 @@ final class Booking {
         members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin, Scope.LINE));
     }
 
-    /** A bid that was carried over has an earlier listing's mark. */
-    private long mark(Word bid) {
-        return view.listings().size() == 1 || view.reference(bid).isEmpty()
-                ? bid.mark
-                : planner.mark(bid.id.lot(), view.reference(bid));
+    /** A bid that was carried over keeps its earlier listing's mark, or an unread change of it would lapse. */
+    private void mark(String lot, List<Integer> rows) {
+        Set<Long> carried = view.listings().size() == 1
+                ? Set.of()
+                : view.on(lot).stream()
+                        .filter(LineView::isWanted)
+                        .map(line -> line.top().orElseThrow().mark)
+                        .collect(Collectors.toSet());
+        for (int row : rows) {
+            String reference = wishes.get(row).reference();
+            marks[row] = planner.mark(lot, reference);
+            if (!carried.isEmpty()) {
+                view.marks(lot, reference).stream().filter(carried::contains).forEach(mark -> marks[row] = mark);
+            }
+        }
     }
 }

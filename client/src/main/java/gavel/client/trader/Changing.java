@@ -197,7 +197,10 @@ final class Changing {
         boolean isUnseen = line.shown().isEmpty()
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
-        Reach reach = namesBid && !isUnseen ? Reach.ITS_BID : name.line().isEmpty() ? Reach.ITS_LOT : Reach.ITS_LINE;
+        boolean wasRenewed = name.which().equals(name.lot());
+        Reach reach = namesBid && !isUnseen
+                ? Reach.ITS_BID
+                : name.line().isEmpty() || wasRenewed ? Reach.ITS_LOT : Reach.ITS_LINE;
         planner.say(line, Optional.empty(), Money.ZERO, mark, reference, reach, 0);
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());
     }

@@ -47,6 +47,16 @@ final class LineIndex {
                 .flatMap(line -> line.stream().filter(word -> word.id.equals(line.getLast().id)));
     }
 
+    /** The changes that would be their lines' last words, had they not lapsed. */
+    Stream<Word> lapsed() {
+        return lotsWithConditions.stream()
+                .sorted()
+                .flatMap(lot -> byLot.getOrDefault(lot, Map.of()).values().stream())
+                .filter(line -> line.getFirst().scope() instanceof Scope.Conditional
+                        && !withoutLapsed(line).contains(line.getFirst()))
+                .map(List::getFirst);
+    }
+
     List<Word> withLapsed(LineId id) {
         return byLot.getOrDefault(id.lot(), Map.of()).getOrDefault(id.line(), List.of());
     }
@@ -77,7 +87,7 @@ final class LineIndex {
         Map<Line, List<Word>> lines = byLot.computeIfAbsent(lot, _ -> new LinkedHashMap<>(2));
         List<Word> line = lines.computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
         insert(line, word);
-        if (line.getLast().equals(word)) {
+        if (lowestDated(line).equals(word)) {
             sweeps(lot).forEach(sweep -> sweep(line, sweep));
         }
         if (word.sweeps()) {
@@ -106,9 +116,17 @@ final class LineIndex {
 
     private void sweep(List<Word> line, Word sweep) {
         if (line.stream().noneMatch(sweep::isInSetOf)
-                && sweep.precedence.date().overrides(line.getLast().precedence.date())) {
+                && lowestDated(line).precedence.revision() > 0
+                && sweep.precedence
+                        .date()
+                        .overrides(lowestDated(line).precedence.date())) {
             insert(line, sweep);
         }
+    }
+
+    /** Or else the plain bid, which no sweep ends. */
+    private static Word lowestDated(List<Word> line) {
+        return line.getLast().precedence.revision() > 0 ? line.getLast() : line.get(Math.max(0, line.size() - 2));
     }
 
     private void insert(List<Word> line, Word word) {

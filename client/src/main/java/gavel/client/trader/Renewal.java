@@ -30,7 +30,9 @@ final class Renewal {
                                 row.quantity(),
                                 row.deposit(),
                                 Optional.empty())));
-            case Request.Withdraw(List<BidName> names) -> new Request.Withdraw(pinned(names, first, Renewal::pinned));
+            case Request.Withdraw(List<BidName> names) ->
+                new Request.Withdraw(pinned(
+                        names, first, (name, step) -> pinned(name.isOnlyLot() ? BidName.of(step.lot()) : name, step)));
             case Request.Place _, Request.Again _, Request.Book _ -> request;
         };
     }

@@ -180,4 +180,14 @@ class RemaindersTest {
         assertThat(auction.standing()).containsExactly("north 50");
         assertThat(Planner.finishing(main.setting(Way.CONFIRMED)).drafts()).isEmpty();
     }
+
+    @Test
+    void anUnreadChangeOverridesItsRowInABookAfterAPostponement() {
+        main.send(place(wish("north", 100, "a")));
+        auction.postpone();
+        main.send(PaperAuction.again());
+        other.send(new Request.Book(List.of(wish("north", 190, "a"))));
+        main.send(Way.NEVER_READ, replace("a", 50));
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }

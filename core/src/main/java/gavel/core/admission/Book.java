@@ -186,7 +186,7 @@ public final class Book implements DepositCounter {
         } else {
             int knownLines = lines.size();
             int line = lines.add(key, entries.lot(index), entries.line(index, slot));
-            if (line == knownLines && floors.hasAny(key)) {
+            if (line == knownLines && floors.hasAny(key) && !entries.isPlain(index)) {
                 floors.over(key, entries.lot(index)).forEach(floor -> raise(line, floor));
             }
             if (isNew) {
@@ -224,7 +224,11 @@ public final class Book implements DepositCounter {
 
     private void sweep(int key, int lot, long revision, int slot) {
         Top floor = new Top(revision - 1, slot, NONE, WITHDRAWN);
-        floors.lift(key, lot, floor, line -> raiseAndCount(key, line, floor));
+        floors.lift(key, lot, floor, line -> {
+            if (lines.top(line).filter(plain -> plain.revision() == 0).isEmpty()) {
+                raiseAndCount(key, line, floor);
+            }
+        });
     }
 
     private void stage(int line, Top entry) {

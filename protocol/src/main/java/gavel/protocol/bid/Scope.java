@@ -8,7 +8,7 @@ public sealed interface Scope {
     enum Fixed implements Scope {
         /** All earlier entries on its line. */
         LINE,
-        /** A withdrawal also ends every earlier bid on its lot, and a commit every earlier bid of its account. */
+        /** A withdrawal also ends every earlier bid on its lot, and a commit every earlier bid of its account. A plain bid has no date, and is spared. */
         SWEEP
     }
 

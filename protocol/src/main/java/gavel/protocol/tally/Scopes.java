@@ -100,7 +100,7 @@ final class Scopes {
             boolean isLowest = i + 1 == downwards.length || (sweep != null && sweep.overrides(date(downwards[i + 1])));
             lines.bury(downwards[i], isLowest ? LineRules.NONE : downwards[i + 1]);
         }
-        if (downwards.length > 0 && !swept.hasAnyAfter(date(downwards[0]))) {
+        if (downwards.length > 0 && (register.revision(downwards[0]) == 0 || !swept.hasAnyAfter(date(downwards[0])))) {
             lines.uncover(downwards[0]);
         }
     }

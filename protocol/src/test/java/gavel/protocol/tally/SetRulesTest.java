@@ -195,6 +195,13 @@ class SetRulesTest {
                 .containsExactly(WITHDRAWN, Status.APPLIED, WON, WITHDRAWN);
     }
 
+    @Test
+    void noSweepEndsAPlainBid() {
+        Entry plain = new Entry(0, 0, 100, 90, Optional.empty(), 0, false, true, MadeUpDay.slot(random));
+        assertThat(statuses(first, commit(first).sweeping(), new Sent(plain, 0, 0, Optional.empty())))
+                .containsExactly(LOST, WON);
+    }
+
     private Sent withdrawal(int line, int ms) {
         Entry bid = single(0, line, ms, 0).entry;
         return new Sent(

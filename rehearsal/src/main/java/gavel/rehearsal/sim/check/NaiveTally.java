@@ -147,7 +147,7 @@ final class NaiveTally {
             return sets.isIncomplete(bid) ? Status.INCOMPLETE : Status.LOT_WITHDRAWN;
         }
         boolean stands = line(bid).stream().limit(1).anyMatch(copy::equals)
-                && sweepsAfter(bid).isEmpty();
+                && (bid.revision() == 0 || sweepsAfter(bid).isEmpty());
         if (bid.entry().isWithdrawal(0)) {
             return stands ? Status.APPLIED : Status.VOID;
         }
