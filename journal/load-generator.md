@@ -73,6 +73,19 @@ The guesses were handshakes, the compiler and the kernel's table of files. All t
 The first change brought a whole day's lateness to about 150 ms, and the other two to 11 and 16 ms. No bid is sent earlier or timed differently.
 A host that loses two cores to its neighbours still makes its traders the slowest.
 
+## One core, with links
+
+A linked bid is signed when it is sent. A profile of a one-core host's last 8 s had signing in groups of a few at 17% of the time outside the compiler, and a wake of the event loop
+for each group. The compiler took a third of all. These are three runs each in turn, of 40,000 bids in 20 s, on a shared machine. The last 8 s have about 21,000.
+
+| each on top of the one before | processor time in those 8 s without the compiler, s | lateness at 99.9%, ms | rush wait, ms |
+| --- | --- | --- | --- |
+| before | 2.31; 2.39; 2.05 | 12; 10; 10 | 394; 293; 211 |
+| the client signs a request's bids together, as it leaves | 1.91; 1.84; 1.83 | 14; 15; 13 | 268; 212; 365 |
+| the compiler yields once the bids are sealed | 1.82; 1.83; 1.99 | 9; 6; 8 | 249; 200; 254 |
+
+The rush waits overlap. The rest of the profile is flat.
+
 ## Ports
 
 Free ports were first found by binding and closing. With several rehearsals starting at once, some died of "address

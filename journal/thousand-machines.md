@@ -58,6 +58,10 @@ The rush wait was 180 ms and results came after 1.6 s. With the leader silent th
 That led me to the pages of balances, but the script has not been run again to confirm the cause. Four runs left logs that show a settlement. In two the result came after 11.3 and 11.5 s, on
 a quarter of a core each. In the other two, the logs that I kept were those of silenced processes, which had it 3 to 6 s after their return.
 
+Two days of 750 bids then ran on 20 shards of 3, with 60 processes on five cores, and six killed 1 s before the close. The first failed: the starved log changed its leader
+just as the hosts looked, so the checker expected a result from a validator that had been killed. Its export passed the audit. The second named its victims by number, and kept every promise.
+I left the look-up where it is. Choosing before the listing would always agree, but would miss a leader that the listing deposes.
+
 The simulator ran 9 days on 40 shards and 9 on 42, one of them with 21 validators, through 370 faults. Every invariant held.
 
 ## The first shard without accounts
@@ -79,4 +83,6 @@ The roster says so in a field that older ones lack, and they keep their fingerpr
 
 That is six tallies at each of two hops. Sending only the amounts up, and then only the winning bids, would cut the bytes to about a third, but it needs a second
 certified pass down and up. It is not built. Neither is a cheaper round for a lightly loaded shard: ticks stop when it is idle, but under any steady load they run at the network's pace.
+The first shard also sends the result to six shards while its readers wait for it. Letting readers go first is ec9b033d. It is left out, because over loopback readers
+already had it within 140 ms, so I could show no gain. Try it if real readers come much later than the first shard's `result` step.
 Every process also still holds all accounts, and hashes a page for every lot.
