@@ -192,7 +192,6 @@ components:
         free: {$ref: "#/components/schemas/Money"}
         held: {$ref: "#/components/schemas/Money"}
         charged: {$ref: "#/components/schemas/Money"}
-        handedOverTo: {$ref: "#/components/schemas/Digest"}
     Auction:
       description: The lots that are `withdrawn` are given by their positions in the listing.
       type: object

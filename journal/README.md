@@ -63,6 +63,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | **Clients** | |
 | [The client's policy](client-policy.md) | a notice tells a dead validator from a slow cluster, and copies go in waves |
 | [Outages](outages.md) | clients pace their bids after an outage |
+| [Following a handover](following-handovers.md) | a client keeps the block that ended the old log, and asks for it only once refused |
 | [Placing each bid once](trader-store.md) | a bid is known by its lot, amount and reference |
 | [What a trader meant](what-a-trader-meant.md) | further bids, late retries, funds across auctions and old copies of a folder |
 | [An account's own entries](own-entries.md) | an account asks a quorum for the entries that its folder lacks |

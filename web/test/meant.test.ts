@@ -167,15 +167,3 @@ test("the desk says by how much the deposits exceed the funds, until they fit", 
   await see(desk, "verified receipt: 3 of 3 bids");
   await alert.waitFor({ state: "detached" });
 });
-
-test("the page warns of funds that a cluster has handed over", async () => {
-  const desk = await market.open(address);
-  await desk.route("**/api/overview", async (route) => {
-    const { prefer: _, ...headers } = route.request().headers();
-    const json = await (await route.fetch({ headers })).json();
-    json.funds.handedOverTo = "ab".repeat(32);
-    await route.fulfill({ json });
-  });
-  await desk.reload();
-  await see(desk, "This cluster has handed over to another, so these funds are old");
-});

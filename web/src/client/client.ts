@@ -5,6 +5,7 @@ import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import type { HandoverProof } from "./handover.ts";
 import { overLimit } from "./limit.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
@@ -85,6 +86,16 @@ export class Client {
     }
     this.latest = found;
     return found;
+  }
+
+  /** The proof of the cluster's handover, unless 2q - n validators say that it has made none. */
+  async handover(): Promise<HandoverProof | undefined> {
+    const agreed = this.agreement();
+    const found = await this.first(async (validator) => {
+      const proof = await validator.handover();
+      return proof || agreed("none") ? { proof } : undefined;
+    });
+    return found?.proof;
   }
 
   /** Asks a quorum for the validators' time, by which a `Sealer` dates its entries. Each call of `lines` renews it too. */

@@ -22,13 +22,13 @@ interface ClusterFile {
     shards: number;
     exchange: Hex;
     members: Member[];
-    predecessor?: Hex;
-    accountsFrom?: number;
+    predecessor?: Hex | undefined;
+    accountsFrom?: number | undefined;
   };
   key: { threshold: number; key: Hex; shareKeys: Hex[] };
 }
 
-function fingerprint({ roster, key }: ClusterFile): Hex {
+export function fingerprint({ roster, key }: Pick<ClusterFile, "roster" | "key">): Hex {
   const sizes = [roster.epoch, roster.threshold, roster.shards].map(int.encode);
   const membersId = roster.members.reduce(
     (id, member) => hash("roster", id, text.encode(member.name), member.identity, member.tlsPin),

@@ -1,8 +1,9 @@
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { type Bulletin, verifyBulletin } from "./bulletin.ts";
 import type { Cluster } from "./cluster.ts";
-import { type Codec, check, decode, type Hex } from "./codec.ts";
+import { type Codec, check, decode, type Hex, optional } from "./codec.ts";
 import type { Entry } from "./entry.ts";
+import { HandoverProof, verifyHandover } from "./handover.ts";
 import { noteReceipt } from "./links.ts";
 import type { LotResult, ProvedPage, Rank, Reason, Receipt, Summary } from "./records.ts";
 import {
@@ -98,6 +99,15 @@ export class Validator {
   async auctions(from = 0): Promise<AuctionInfo[]> {
     const { auctions, next } = await this.ask(Auctions, 0, `/v1/auctions?from=${from}`);
     return next !== undefined && next > from ? auctions.concat(await this.auctions(next)) : auctions;
+  }
+
+  /** That there has been no handover is only its word. */
+  async handover(): Promise<HandoverProof | undefined> {
+    const proof = await this.poll(optional(HandoverProof), 0, "/v1/log/handover");
+    if (proof) {
+      verifyHandover(this.cluster, proof);
+    }
+    return proof;
   }
 
   async listing(auction: Hex): Promise<Listing> {

@@ -13,8 +13,6 @@ export interface Funds {
   free: string;
   held: string;
   charged: string;
-  /** The cluster that has the account now. */
-  handedOverTo?: Hex;
 }
 
 export interface Overview {

@@ -37,12 +37,6 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
   return (
     <>
       <h1>{seen.account}</h1>
-      {funds?.handedOverTo && (
-        <Notice tone="bad">
-          This cluster has handed over to another, so these funds are old and no auction will be listed here. Start the
-          desk again with the new cluster's file.
-        </Notice>
-      )}
       {refusal && <Notice tone="bad">{sentence(refusal)}</Notice>}
       {!quorum && (
         <Notice tone="bad">

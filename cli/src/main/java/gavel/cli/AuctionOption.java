@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,8 @@ public final class AuctionOption {
                             + "To bid you must give it, once the cluster has had another auction.")
     private @Nullable String name;
 
-    private @Nullable List<AuctionInfo> listed;
+    /** By client, since a command may go on to another cluster. */
+    private final Map<Client, List<AuctionInfo>> listed = new HashMap<>();
 
     /** The open one. */
     public AuctionInfo open(Client client) {
@@ -40,12 +42,10 @@ public final class AuctionOption {
      * auction of the same name is the same one, postponed.
      */
     public AuctionInfo meant(Client client, Trader trader) {
-        recall(trader);
+        recall(client, trader);
         AuctionInfo auction = open(client);
         if (auction.hasEnded()) {
-            ClusterAction.handedOver(client).ifPresent(warning -> {
-                throw new Failure(Exit.FAILED, "nothing was sent: this " + auction.name() + " has ended. " + warning);
-            });
+            requireCurrent(client);
         }
         if (!isOpen(auction) || auction.id().toString().equals(name)) {
             return auction;
@@ -81,26 +81,30 @@ public final class AuctionOption {
             return named(client, name);
         }
         List<AuctionInfo> all = all(client);
+        if (all.stream().allMatch(AuctionInfo::hasEnded)) {
+            requireCurrent(client);
+        }
         return all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(client) : all.getLast();
     }
 
     /** The same for a trader, whose folder knows the auctions in an outage. */
     public AuctionInfo current(Client client, Trader trader) {
-        recall(trader);
+        recall(client, trader);
         return current(client);
     }
 
     /** Takes the auctions from the cluster, or in an outage from the folder, so that a change can still be stored. */
-    private void recall(Trader trader) {
+    private void recall(Client client, Trader trader) {
         try {
-            listed = trader.auctions();
+            listed.put(client, trader.auctions());
         } catch (ClusterException e) {
-            listed = trader.knownAuctions();
+            List<AuctionInfo> known = trader.knownAuctions();
             if (e.isRefusal()
-                    || listed.isEmpty()
-                    || (name != null && among(listed, name).isEmpty())) {
+                    || known.isEmpty()
+                    || (name != null && among(known, name).isEmpty())) {
                 throw e;
             }
+            listed.put(client, known);
         }
     }
 
@@ -129,12 +133,23 @@ public final class AuctionOption {
 
     private AuctionInfo named(Client client, String word) {
         try {
-            return Optional.ofNullable(listed)
+            return Optional.ofNullable(listed.get(client))
                     .flatMap(all -> among(all, word))
                     .orElseGet(() -> Futures.await(client.reader().auction(word)));
         } catch (ClusterException e) {
-            throw e.isRefusal() ? none(client, String.valueOf(e.getMessage())) : e;
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            String lack = explained(client, String.valueOf(e.getMessage()));
+            throw mayBeEarlier(client, word) ? new Failure.EarlierAuction(lack) : new Failure(Exit.FAILED, lack);
         }
+    }
+
+    /** A cluster knows its predecessors' auctions by name, but not by id. */
+    private static boolean mayBeEarlier(Client client, String word) {
+        return client.cluster().roster().epoch() > 1
+                && (word.matches("[0-9a-f]{64}")
+                        || Futures.await(client.reader().isInheritedName(word)));
     }
 
     private static Optional<AuctionInfo> among(List<AuctionInfo> all, String word) {
@@ -145,22 +160,27 @@ public final class AuctionOption {
     }
 
     private List<AuctionInfo> all(Client client) {
-        if (listed == null) {
-            listed = Futures.await(client.reader().auctions());
+        List<AuctionInfo> all = listed.computeIfAbsent(
+                client, _ -> Futures.await(client.reader().auctions()));
+        if (all.isEmpty()) {
+            throw new Failure(Exit.FAILED, explained(client, "no auction is listed"));
         }
-        if (listed.isEmpty()) {
-            throw none(client, "no auction is listed");
-        }
-        return listed;
+        return all;
     }
 
-    /** The likeliest reason is a cluster file from the wrong side of a handover. */
-    private static Failure none(Client client, String lack) {
-        Optional<String> why = ClusterAction.handedOver(client)
-                .or(() -> Optional.of("This cluster has yet to take over, so use the old cluster file.")
-                        .filter(_ -> client.cluster().roster().epoch() > 1
-                                && Futures.await(client.reader().awaitsInheritance())));
-        return new Failure(Exit.FAILED, lack + why.map(it -> ". " + it).orElse(""));
+    private static String explained(Client client, String lack) {
+        return Futures.await(client.reader().awaitsInheritance())
+                ? lack + ". This cluster has yet to take over, so use the old cluster file."
+                : lack;
+    }
+
+    /** A cluster that cannot say is taken to be current, so that the folder can be read in an outage. */
+    private static void requireCurrent(Client client) {
+        ClusterAction.requireCurrent(client.reader()
+                .successor()
+                .orTimeout(Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(_ -> Optional.empty())
+                .join());
     }
 
     private AuctionInfo onlyOpen(Client client) {
@@ -172,18 +192,15 @@ public final class AuctionOption {
                     open.stream().map(AuctionInfo::name).collect(Collectors.joining(", "))
                             + " are open: choose one with --auction");
         }
-        return open.stream().findFirst().orElseThrow(() -> none(client, "no auction is open"));
+        return open.stream()
+                .findFirst()
+                .orElseThrow(() -> new Failure(Exit.FAILED, explained(client, "no auction is open")));
     }
 
     private AuctionInfo latestDue(Client client) {
         var successor = client.reader().successor();
         AuctionInfo due = latestDue(all(client), Futures.await(client.reader().clockNs()));
-        if (Futures.await(successor).isPresent()) {
-            throw new Failure(
-                    Exit.BAD_INPUT,
-                    "this cluster has handed over, so later auctions need the new cluster file. For its last one, give --auction "
-                            + due.name());
-        }
+        ClusterAction.requireCurrent(Futures.await(successor));
         if (due.hasEnded() && client.answersWithoutQuorum() > 0) {
             throw new Failure(
                     Exit.UNAVAILABLE,

@@ -1,8 +1,10 @@
 package gavel.cli;
 
+import gavel.client.Successors;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 public final class ClusterOption {
@@ -15,5 +17,9 @@ public final class ClusterOption {
 
     public Cluster read() {
         return ClusterFile.read(file);
+    }
+
+    public Successors successors(Consumer<String> tell) {
+        return new Successors(file, tell);
     }
 }

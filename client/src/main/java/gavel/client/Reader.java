@@ -15,6 +15,7 @@ import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
@@ -98,6 +99,17 @@ public final class Reader {
                 inquire(0, Call.get(Urls.SUCCESSOR), this::successor)
                         .provenOrAgreed(said -> said.proof().isPresent()),
                 Replies.Successor::cluster);
+    }
+
+    /** The proof of this cluster's handover, if it has made one. */
+    CompletableFuture<Optional<HandoverProof>> handover() {
+        return inquire(0, Call.get(Urls.HANDOVER), reply -> {
+                    Optional<HandoverProof> proof =
+                            reply.as(Replies.Handover.class).proof();
+                    proof.ifPresent(signed -> signed.successor(cluster));
+                    return proof;
+                })
+                .provenOrAgreed(Optional::isPresent);
     }
 
     /** Whether this cluster has yet to take over from the one before it. Until then it has no accounts and takes no order. */

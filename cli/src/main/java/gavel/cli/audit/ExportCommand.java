@@ -54,6 +54,11 @@ final class ExportCommand extends ClusterAction {
     }
 
     @Override
+    protected boolean followsHandovers() {
+        return false;
+    }
+
+    @Override
     protected Exit run(Client client) throws IOException {
         requireEmpty(out);
         Pass pass = permission.pass(client.cluster());

@@ -36,6 +36,11 @@ final class HandoverCommand extends ClusterAction {
     private ExportCommand.Permission permission;
 
     @Override
+    protected boolean followsHandovers() {
+        return false;
+    }
+
+    @Override
     protected Exit run(Client client) {
         AuditChain earlier = AuditChain.read(client.cluster(), chain);
         HandoverAudit audit;

@@ -24,8 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What the page, or a trader's own program, can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
-    /** @param handedOverTo the cluster that has the account now, which makes these figures old */
-    record Funds(Money free, Money held, Money charged, Optional<Digest> handedOverTo) {}
+    record Funds(Money free, Money held, Money charged) {}
 
     /**
      * The account and the auctions, oldest first.
@@ -43,12 +42,14 @@ final class Desk {
 
     private final Client client;
     private final Trader trader;
+    private final Shifts shifts;
     private final int shard;
     private final QuorumWatch watch;
     private final Chores glances = new Chores();
     private volatile Optional<Long> clockAheadNs = Optional.empty();
 
-    Desk(Client client, Trader trader) {
+    Desk(Client client, Trader trader, Shifts shifts) {
+        this.shifts = shifts;
         this.client = client;
         this.trader = trader;
         this.shard = client.cluster().shardOf(trader.name());
@@ -63,9 +64,12 @@ final class Desk {
                 CompletableFuture.supplyAsync(trader::auctions, Thread::startVirtualThread);
         CompletableFuture<Optional<Digest>> successor = client.reader().successor();
         clockAheadNs = Optional.of(Futures.await(client.reader().clockNs()) - Times.nowNs());
+        if (Futures.await(successor).isPresent()) {
+            return shifts.after(this).overview();
+        }
         try {
             Balance balance = trader.account().balance();
-            Funds funds = new Funds(balance.free(), balance.held(), balance.charged(), Futures.await(successor));
+            Funds funds = new Funds(balance.free(), balance.held(), balance.charged());
             return overview(Futures.join(auctions), Optional.of(funds), Optional.empty());
         } catch (ClusterException e) {
             if (!e.isRefusal()) {

@@ -1,11 +1,13 @@
 package gavel.cli.desk;
 
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.cli.trade.TraderAction;
 import gavel.client.Client;
 import gavel.client.trader.Trader;
 import java.io.IOException;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,14 +19,34 @@ public final class DeskCommand extends TraderAction {
     @Option(names = "--port", paramLabel = "N", description = "The port on 127.0.0.1. Default: any free one.")
     private int port;
 
+    private final Shifts shifts = new Shifts();
+    /** It outlasts a handover, so that the page and programs keep their address. */
+    private @Nullable DeskServer server;
+
+    @Override
+    protected Exit run() throws Exception {
+        try {
+            return super.run();
+        } finally {
+            if (server != null) {
+                server.close();
+            }
+        }
+    }
+
     @Override
     protected Exit run(Client client, Trader trader) throws IOException, InterruptedException {
-        try (DeskServer server = new DeskServer();
-                var _ = new Resender(trader)) {
-            String address = server.listen(new Desk(client, trader), port);
+        shifts.begin(new Desk(client, trader, shifts));
+        if (server == null) {
+            server = new DeskServer();
+            String address = server.listen(shifts::current, port);
             print(Map.of("address", address), out -> out.println("The desk of " + trader.name() + ": " + address));
-            Thread.currentThread().join();
         }
-        return Exit.OK;
+        try (var _ = new Resender(trader)) {
+            do {
+                shifts.awaitDoubt();
+            } while (!advance(client));
+        }
+        throw new Failure(Exit.FAILED, "this cluster has handed over");
     }
 }

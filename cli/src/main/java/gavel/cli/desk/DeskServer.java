@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Serves a {@link Desk} and its page, on the loopback alone. */
 final class DeskServer implements AutoCloseable {
@@ -33,7 +34,7 @@ final class DeskServer implements AutoCloseable {
     private final LoopbackServer server = new LoopbackServer();
 
     /** Returns the address to open, which is as secret as the account's key while the desk runs. */
-    String listen(Desk desk, int port) throws IOException {
+    String listen(Supplier<Desk> desk, int port) throws IOException {
         return gate.address(server.listen(port, router -> {
             new Page(DeskServer.class, "desk").mount(router);
             addApi(router, desk);
@@ -45,25 +46,28 @@ final class DeskServer implements AutoCloseable {
         server.close();
     }
 
-    void addApi(Router router, Desk desk) {
+    void addApi(Router router, Supplier<Desk> desk) {
         router.route().handler(gate::requireToken);
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
         router.get("/api/answers/:ticket")
                 .handler(http -> tickets.collect(Objects.requireNonNull(http.pathParam("ticket")))
                         .send(http));
-        serve(router.get("/api/overview"), (http, _) -> stored(http) ? desk.storedOverview() : desk.overview());
+        serve(
+                router.get("/api/overview"),
+                (http, _) ->
+                        stored(http) ? desk.get().storedOverview() : desk.get().overview());
         serve(router.post("/api/files/:kind"), (http, _) -> Form.read(kind(http), fileName(http), bytes(http)));
-        serve(router.get(AUCTION + "bids"), (http, progress) -> statement(desk, http, progress));
-        serve(router.get(AUCTION + "listing"), (http, _) -> desk.listing(auction(http)));
-        serve(router.get(AUCTION + "pulse"), (http, _) -> desk.pulse(auction(http)));
-        serve(router.get(AUCTION + "end"), (http, _) -> desk.end(auction(http)));
-        serve(router.get(AUCTION + "awards"), (http, _) -> desk.awards(auction(http)));
-        serve(router.post(AUCTION + "plan"), (http, _) -> desk.plan(auction(http), form(http)));
-        serve(router.post(AUCTION + "send"), (http, progress) -> desk.send(auction(http), form(http), progress));
+        serve(router.get(AUCTION + "bids"), (http, progress) -> statement(desk.get(), http, progress));
+        serve(router.get(AUCTION + "listing"), (http, _) -> desk.get().listing(auction(http)));
+        serve(router.get(AUCTION + "pulse"), (http, _) -> desk.get().pulse(auction(http)));
+        serve(router.get(AUCTION + "end"), (http, _) -> desk.get().end(auction(http)));
+        serve(router.get(AUCTION + "awards"), (http, _) -> desk.get().awards(auction(http)));
+        serve(router.post(AUCTION + "plan"), (http, _) -> desk.get().plan(auction(http), form(http)));
+        serve(router.post(AUCTION + "send"), (http, progress) -> desk.get().send(auction(http), form(http), progress));
         serve(
                 router.post(AUCTION + "book"),
-                (http, progress) -> desk.set(auction(http), Json.decode(Form.Book.class, bytes(http)), progress));
+                (http, progress) -> desk.get().set(auction(http), Json.decode(Form.Book.class, bytes(http)), progress));
 
         Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         router.errorHandler(413, tooLarge::send);

@@ -46,9 +46,7 @@ final class Books {
             List<Balance> balances = Futures.await(client.reader().countedBalances(key())).stream()
                     .sorted(Comparator.comparing(Balance::account))
                     .toList();
-            Futures.await(successor)
-                    .ifPresent(heir ->
-                            note("This cluster has handed over to cluster " + heir + ", so these figures are old."));
+            requireCurrent(Futures.await(successor));
             Report<Balance> report = new Report<Balance>()
                     .column("account", Balance::account)
                     .column("free", Balance::free)
@@ -97,6 +95,7 @@ final class Books {
 
         @Override
         protected Exit run(Client client) {
+            requireCurrent(Futures.await(client.reader().successor()));
             PayoutReport report =
                     PayoutReport.of(Futures.await(client.exchange(key()).payouts(Optional.ofNullable(reference))));
             if (reference != null && report.lines().isEmpty()) {

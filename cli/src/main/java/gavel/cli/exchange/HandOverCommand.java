@@ -34,6 +34,11 @@ final class HandOverCommand extends ExchangeAction {
     private Path nextKeyFile;
 
     @Override
+    protected boolean followsHandovers() {
+        return false;
+    }
+
+    @Override
     protected Exit run(Client old) throws Exception {
         Cluster next = ClusterFile.read(nextFile);
         try (Network network = new Network(next)) {

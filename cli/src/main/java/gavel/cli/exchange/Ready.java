@@ -3,7 +3,6 @@ package gavel.cli.exchange;
 import gavel.cli.ClusterAction;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
-import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.Futures;
@@ -83,10 +82,7 @@ final class Ready extends ClusterAction {
                 processes,
                 process -> process.capacity().filter(Capacity::suffices).isPresent());
         int spare = ready - cluster.quorum();
-        answer(successor, spare, Optional.empty()).ifPresent(heir -> {
-            throw new Failure(
-                    Exit.FAILED, "this cluster has handed over to cluster " + heir + ": use that one's cluster file");
-        });
+        requireCurrent(answer(successor, spare, Optional.empty()));
         Report<Readiness> report = new Report<Readiness>()
                 .column("validator", Readiness::validator)
                 .column("name", Readiness::name)

@@ -121,17 +121,13 @@ public final class AccountCommand {
          * The exposure is the most that the bids under credit limits could be charged, which validators cannot see. If the folder
          * cannot read them all, both it and what is free are missing.
          */
-        record Funds(
-                Balance balance,
-                Optional<Money> free,
-                Optional<Money> exposure,
-                Optional<Money> excess,
-                Optional<Digest> handedOverTo) {}
+        record Funds(Balance balance, Optional<Money> free, Optional<Money> exposure, Optional<Money> excess) {}
 
         @Override
         protected Exit run(Client client, Trader trader) {
             var successor = client.reader().successor();
             AccountInfo account = trader.countedAccount();
+            requireCurrent(Futures.await(successor));
             Balance balance = account.balance();
             List<Statement> statements = statements(trader, account);
             Optional<Money> exposure = statements.stream()
@@ -147,12 +143,8 @@ public final class AccountCommand {
                     exposure.filter(_ -> known),
                     statements.stream()
                             .flatMap(it -> it.caveats().excess().stream())
-                            .findFirst(),
-                    Futures.await(successor));
+                            .findFirst());
             print(funds, out -> {
-                funds.handedOverTo()
-                        .ifPresent(heir -> out.println("This cluster has handed over to cluster " + heir
-                                + ", so these figures are old. Ask the exchange for the new cluster file."));
                 out.println(balance.account() + (balance.suspended() ? " (suspended)" : ""));
                 String line = "  %-18s %18s%n";
                 out.printf(line, "free", known ? free : "not known");

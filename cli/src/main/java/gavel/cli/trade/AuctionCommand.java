@@ -87,6 +87,9 @@ public final class AuctionCommand {
         @Override
         protected Exit run(Client client) {
             List<AuctionInfo> all = Futures.await(client.reader().auctions());
+            if (all.stream().allMatch(AuctionInfo::hasEnded)) {
+                requireCurrent(Futures.await(client.reader().successor()));
+            }
             long clockNs = Futures.await(client.reader().clockNs());
             Report<AuctionInfo> report = new Report<AuctionInfo>()
                     .column("auction", AuctionInfo::name)
@@ -101,9 +104,6 @@ public final class AuctionCommand {
                     all,
                     "%s. The validators' clocks say %s."
                             .formatted(Words.count(all.size(), "auction"), Words.time(clockNs)));
-            if (all.stream().allMatch(AuctionInfo::hasEnded)) {
-                handedOver(client).ifPresent(this::note);
-            }
             return unlessOutOfDate(client);
         }
     }

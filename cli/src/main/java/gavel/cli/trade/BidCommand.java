@@ -126,9 +126,6 @@ public final class BidCommand {
                 note("A bid that is waiting counts only once you give 'gavel bid again --auction %s'."
                         .formatted(auction.name()));
             }
-            if (auction.hasEnded()) {
-                handedOver(client).ifPresent(this::note);
-            }
             return tell(statement.caveats());
         }
     }

@@ -2,18 +2,6 @@ package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import gavel.cli.Gavel;
-import gavel.protocol.file.Json;
-import java.io.BufferedReader;
-import java.io.PipedReader;
-import java.io.PipedWriter;
-import java.io.PrintWriter;
-import java.io.Writer;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,57 +63,16 @@ class BidsAcrossHandoverTest {
     }
 
     @Test
-    void theOldClusterFileIsNamedAsTheReasonThatAnAuctionIsMissing() {
-        admin.refused(BID + " --auction weekly" + OLD, 1, "has handed over");
-        admin.refused(BID + OLD, 1, "has handed over");
-    }
-
-    @Test
-    void theOldClustersAuctionIsShownAsOver() {
+    void norDoesOneThatFollowsTheHandover() {
+        admin.refused(BID + OLD, 2, "give --auction weekly");
+        admin.refused(BID + " --auction daily" + OLD, 1, "has handed over");
         admin.refused("bid withdraw north --account @boris --auction daily" + OLD, 1, "has handed over");
-        assertThat(admin.gavel("bid list --account @boris --auction daily" + OLD)
-                        .notes())
-                .contains("has handed over");
-        assertThat(admin.gavel("auction list" + OLD).notes()).contains("has handed over");
+        admin.refused("exchange list @lots.csv --name daily --close +1h" + KEY + OLD, 1, "an earlier cluster had");
     }
 
     @Test
     void theOldClustersLastAuctionDoesNotPassForTheLatest() {
-        admin.refused("account winnings --account @anna" + OLD, 2, "has handed over");
-    }
-
-    @Test
-    void aDeskOnTheOldClusterKnowsThatItsFundsAreOld() throws Exception {
-        assertThat(desksFunds(OLD).has("handedOverTo")).isTrue();
-        assertThat(desksFunds(NEXT).has("handedOverTo")).isFalse();
-    }
-
-    /** What a desk that is started now gives its page. */
-    private static JsonNode desksFunds(String cluster) throws Exception {
-        PipedReader printed = new PipedReader();
-        PrintWriter out = new PrintWriter(new PipedWriter(printed), true);
-        Thread desk = Thread.ofPlatform()
-                .daemon()
-                .start(() -> Gavel.commandLine()
-                        .setOut(out)
-                        .setErr(new PrintWriter(Writer.nullWriter()))
-                        .execute(("desk --account @anna" + cluster)
-                                .replace("@", folder + "/")
-                                .split(" ")));
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            String line = new BufferedReader(printed).readLine();
-            URI address = URI.create(line.substring(line.indexOf("http://")));
-            HttpRequest overview = HttpRequest.newBuilder(address.resolve("/api/overview"))
-                    .header("authorization", "Bearer " + address.getFragment())
-                    .build();
-            return Json.mapper()
-                    .readTree(http.send(overview, HttpResponse.BodyHandlers.ofString())
-                            .body())
-                    .required("funds");
-        } finally {
-            desk.interrupt();
-            desk.join();
-        }
+        admin.refused("account winnings --account @anna" + OLD, 3, "weekly is sealed");
     }
 
     private static void start(int epoch, String options) throws Exception {

@@ -164,12 +164,13 @@ class HandoverTest {
     }
 
     @Test
-    void theExchangeIsToldThatItsClusterFileIsOld() {
+    void theExchangeIsToldThatItsCommandsGoToTheSuccessor() {
         String ready = "exchange ready --cluster " + file(OLD);
         admin.ok(ready);
         admin.ok(handOver(OLD, NEXT));
 
-        admin.refused(ready, 1, "handed over to cluster " + next.id());
+        assertThat(admin.gavel(ready).notes()).contains("handed over to cluster " + next.id());
+        admin.ok(handOver(OLD, NEXT));
         assertThat(admin.gavel(exchange(OLD, "accounts")).notes()).contains("handed over to cluster " + next.id());
         assertThat(admin.gavel(exchange(NEXT, "accounts")).notes()).doesNotContain("handed over");
     }

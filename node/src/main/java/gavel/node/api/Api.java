@@ -79,6 +79,7 @@ public final class Api implements AutoCloseable {
                 get(AUCTION + "/chunks/:chunk", audit::opening).openTo(AUDITOR),
                 get(Urls.BLOCKS, audit::blocks),
                 get(Urls.SUCCESSOR, audit::successor).openTo(ANYONE),
+                get(Urls.HANDOVER, audit::handover).openTo(ANYONE),
                 get(Urls.INHERITANCE, audit::inheritance).openTo(ANYONE),
                 get(Urls.inheritedName(":auction"), audit::inheritedName).openTo(ANYONE),
                 get(Urls.checkpoint(":height"), audit::checkpoint).openTo(AUDITOR),

@@ -6,6 +6,7 @@ import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
 import java.util.Optional;
@@ -65,6 +66,16 @@ final class AuditRoutes {
         });
     }
 
+    void handover(Request request) {
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.Handover(backend.ledger()
+                        .successor()
+                        .map(_ -> new HandoverProof(
+                                log().block(backend.ledger().height()).orElseThrow(AuditRoutes::notHeld))))));
+    }
+
     void inheritance(Request request) {
         CurrentLedger.read(
                 backend,
@@ -122,10 +133,13 @@ final class AuditRoutes {
         backend.slowly(request, () -> reply(request, value.get()));
     }
 
-    /** What one validator lacks another may hold, so that is no fault of the request. */
     private static void reply(Request request, Optional<?> value) {
-        request.replyEncoded(request.encode(
-                value.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "it does not hold that, or not yet"))));
+        request.replyEncoded(request.encode(value.orElseThrow(AuditRoutes::notHeld)));
+    }
+
+    /** What one validator lacks another may hold, so that is no fault of the request. */
+    private static Problem notHeld() {
+        return new Problem(Problem.Kind.NOT_READY, "it does not hold that, or not yet");
     }
 
     private static Optional<LaneId> lane(Request request) {

@@ -559,6 +559,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Successor"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/handover:
+    get:
+      operationId: handover
+      summary: The block that ended the log, which has the next cluster's roster and key
+      responses:
+        "200":
+          description: Empty unless this cluster has handed over.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Handover"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/inheritance:
     get:
       operationId: inheritance
@@ -1024,6 +1035,11 @@ components:
     Form:
       type: string
       enum: [blinded, plain]
+    HandoverProof:
+      type: object
+      required: [block]
+      properties:
+        block: {$ref: "#/components/schemas/Block"}
     Instruction:
       oneOf:
         - {$ref: "#/components/schemas/Instruction.Enrol"}
@@ -1640,6 +1656,11 @@ components:
       required: [fates]
       properties:
         fates: {type: array, items: {$ref: "#/components/schemas/SlotFate"}}
+    Replies.Handover:
+      type: object
+      required: []
+      properties:
+        proof: {$ref: "#/components/schemas/HandoverProof"}
     Replies.Height:
       type: object
       required: [height]

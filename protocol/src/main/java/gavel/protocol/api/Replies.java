@@ -4,6 +4,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Payout;
 import gavel.protocol.log.Block;
@@ -76,6 +77,9 @@ public final class Replies {
      * @param proof the log's final checkpoint, which is certified a moment after the handover
      */
     public record Successor(Optional<Digest> cluster, Optional<CertifiedCheckpoint> proof) {}
+
+    /** What a client needs to follow this cluster's handover, if it has made one. */
+    public record Handover(Optional<HandoverProof> proof) {}
 
     /** Whether this cluster has yet to take over from the one before it. */
     public record Inheritance(boolean awaited) {}

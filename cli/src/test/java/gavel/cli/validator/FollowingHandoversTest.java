@@ -1,0 +1,248 @@
+package gavel.cli.validator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import gavel.cli.Gavel;
+import gavel.client.Futures;
+import gavel.client.Network;
+import gavel.client.Successors;
+import gavel.client.Times;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Pass;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Json;
+import gavel.protocol.file.KeyFile;
+import gavel.protocol.ledger.HandoverProof;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.log.Block;
+import gavel.wire.Wire;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PipedReader;
+import java.io.PipedWriter;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** There have been two handovers, and each test's client has only the first cluster's file. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FollowingHandoversTest {
+    private static final List<String> MEMBERS = List.of("a", "b");
+    private static final StringWriter DESKS_NOTES = new StringWriter();
+
+    @TempDir
+    static Path folder;
+
+    private static Administrator admin;
+    private static Cluster first;
+    private static Cluster second;
+    private static Cluster third;
+    private static Thread desk;
+    private static URI desksAddress;
+
+    private Path file;
+    private Path firstProof;
+    private final List<String> told = new ArrayList<>();
+
+    @BeforeAll
+    static void handOverTwice() throws Exception {
+        admin = new Administrator(folder);
+        first = start(
+                1,
+                "--name grid --exchange "
+                        + admin.ok("exchange create-key @exchange.key").strip());
+        second = start(2, "--after @1/a/cluster.json");
+        third = start(3, "--after @2/a/cluster.json");
+        Files.writeString(folder.resolve("money.csv"), "account,amount\nanna,100\n");
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,50\n");
+        Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
+        order(1, "enrol @anna.csv");
+        order(1, "credit @money.csv --reference first");
+        order(1, "list @lots.csv --name daily --close +1h");
+        admin.ok("bid place north 20 --account @anna --auction daily --cluster @1/a/cluster.json");
+        startDesk();
+        admin.refused(exchange(1, "hand-over --to @2/a/cluster.json"), 1, "settled");
+        order(1, "cancel daily --reason Moving");
+        order(1, "hand-over --to @2/a/cluster.json");
+        order(2, "hand-over --to @3/a/cluster.json");
+        order(3, "credit @money.csv --reference second");
+        order(3, "credit @money.csv --reference third");
+        order(3, "pay-out @money.csv --reference refund");
+        order(3, "list @lots.csv --name weekly --close +1h");
+    }
+
+    @AfterAll
+    static void stop() throws InterruptedException {
+        desk.interrupt();
+        desk.join();
+        admin.close();
+    }
+
+    @BeforeEach
+    void copyTheFirstFile(@TempDir Path own) {
+        file = own.resolve("cluster.json");
+        firstProof = own.resolve(first.id() + ".handover");
+        ClusterFile.write(file, first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "account show --account @anna, paid out so far +100.00",
+        "bid place north 20 --account @anna --auction weekly, acknowledged",
+        "bid list --account @anna, In weekly",
+        "auction list, weekly",
+        "auction lots, weekly",
+        "exchange ready, validators are ready",
+        "exchange payouts --key @exchange.key, refund",
+        "exchange accounts --json --key @exchange.key, paidOut\\W+100.00",
+        "exchange credit @money.csv --reference first --key @exchange.key, ordered before"
+    })
+    void aCommandFollowsBothAndSaysSo(String command, String expected) {
+        Administrator.Ran ran = admin.gavel(command + " --cluster " + file);
+        assertThat(ran.text()).containsPattern(expected);
+        assertThat(ran.exit()).isZero();
+        assertThat(ran.notes()).contains("to cluster " + second.id(), "to cluster " + third.id());
+        assertThat(ClusterFile.read(file).id()).isEqualTo(first.id());
+    }
+
+    @Test
+    void anOldAuctionIsStillReadFromItsOwnCluster() {
+        admin.ok("auction list --cluster " + file);
+        assertThat(admin.ok("bid list --account @anna --auction daily --cluster " + file))
+                .contains("In daily", "Moving");
+    }
+
+    @Test
+    void aRunningDeskFollowsAtTheSameAddress() throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(desksAddress.resolve("/api/overview"))
+                    .header("authorization", "Bearer " + desksAddress.getFragment())
+                    .build();
+            JsonNode overview = Json.mapper()
+                    .readTree(http.send(request, HttpResponse.BodyHandlers.ofString())
+                            .body());
+            assertThat(overview.required("auctions").findValuesAsText("name")).containsExactly("weekly");
+        }
+        assertThat(DESKS_NOTES.toString()).contains("to cluster " + third.id());
+    }
+
+    @Test
+    void noByteOfAProofCanBeChangedAndSoNoAddress() throws IOException {
+        connected();
+        byte[] proof = Files.readAllBytes(firstProof);
+        for (int at = 0; at < proof.length; at++) {
+            byte[] changed = proof.clone();
+            changed[at] ^= 1;
+            Files.write(firstProof, changed);
+            assertThat(new Successors(file, told::add).known())
+                    .as("byte %d", at)
+                    .hasSize(1);
+        }
+        assertThat(told.getLast()).contains("proves no handover");
+        assertThat(connected().id()).isEqualTo(third.id());
+    }
+
+    @Test
+    void anotherClustersHandoverIsNotFollowed() throws IOException {
+        connected();
+        Files.write(firstProof, Files.readAllBytes(file.resolveSibling(second.id() + ".handover")));
+        assertThat(new Successors(file, told::add).known()).hasSize(1);
+    }
+
+    @Test
+    void aHandoverThatTheLogRefusedIsNotFollowed() throws IOException {
+        SigningKey key = KeyFile.read(folder.resolve("exchange.key"));
+        try (Network network = new Network(first)) {
+            Block refused =
+                    Futures.await(network.client().archive().blocks(1, 20, Pass.sign(first, key, Times.nowNs())))
+                            .stream()
+                            .filter(block -> block.body()
+                                    .order()
+                                    .filter(it -> it.instruction() instanceof Instruction.HandOver)
+                                    .isPresent())
+                            .findFirst()
+                            .orElseThrow();
+            Files.write(firstProof, Wire.encode(new HandoverProof(refused)));
+        }
+        assertThat(new Successors(file, told::add).known()).hasSize(1);
+    }
+
+    @Test
+    void aProofThatCannotBeKeptIsFollowedWithAWarning() throws IOException {
+        Files.createDirectories(firstProof.resolve("in-the-way"));
+        assertThat(connected().id()).isEqualTo(third.id());
+        assertThat(told).anyMatch(sentence -> sentence.contains("cannot be written"));
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aClientThatHasFollowedNeedsNoOldValidator() throws IOException {
+        connected();
+        admin.stop(configs(1));
+        admin.stop(configs(2));
+        assertThat(connected().roster()).isEqualTo(third.roster());
+        assertThat(admin.ok("bid place north 20 --account @anna --auction weekly --cluster " + file))
+                .contains("acknowledged");
+    }
+
+    private Cluster connected() {
+        try (Network network = new Successors(file, told::add).connect()) {
+            return network.cluster();
+        }
+    }
+
+    private static void startDesk() throws IOException {
+        PipedReader printed = new PipedReader();
+        PrintWriter out = new PrintWriter(new PipedWriter(printed), true);
+        desk = Thread.ofPlatform()
+                .daemon()
+                .start(() -> Gavel.commandLine()
+                        .setOut(out)
+                        .setErr(new PrintWriter(DESKS_NOTES))
+                        .execute("desk", "--account", folder + "/anna", "--cluster", folder + "/1/b/cluster.json"));
+        String line = new BufferedReader(printed).readLine();
+        desksAddress = URI.create(line.substring(line.indexOf("http://")));
+    }
+
+    private static void order(int epoch, String command) {
+        admin.ok(exchange(epoch, command));
+    }
+
+    private static String exchange(int epoch, String command) {
+        return "exchange %s --key @exchange.key --cluster @%d/a/cluster.json".formatted(command, epoch);
+    }
+
+    private static Cluster start(int epoch, String options) throws Exception {
+        MEMBERS.forEach(name -> admin.init(epoch, name, 1, ""));
+        Cluster made = admin.holdCeremony(epoch, MEMBERS, options + " --threshold 2");
+        admin.start(configs(epoch));
+        return made;
+    }
+
+    private static String[] configs(int epoch) {
+        return MEMBERS.stream()
+                .map(name -> epoch + "/" + name + "/validator-0.json")
+                .toArray(String[]::new);
+    }
+}
