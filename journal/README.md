@@ -51,6 +51,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Flat storage](flat-storage.md) | a rush's batches are written once, and leave the heap |
 | [Slabs](slabs.md) | the collector never copies a day's rows and entries |
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |
+| [Archiving on a running validator](live-archiving.md) | the process lends its store to the command |
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
 | [The transport](transport.md) | Netty, with two links to each peer and an inbox for each validator |
