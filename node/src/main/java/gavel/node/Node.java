@@ -95,8 +95,6 @@ public final class Node implements AutoCloseable {
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
             core.thrift().exceptWhile(() -> monitor.closesWithin(Timer.WAVES_END.duration()));
-            network.sweeps().useWhile(core.thrift()::isOn);
-            server.sweeps().useWhile(core.thrift()::isOn);
             server.restWhile(validator::receiptsTakeNs);
             this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);
