@@ -53,6 +53,8 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |
 | [Archiving on a running validator](live-archiving.md) | the process lends its store to the command |
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |
+| [Fewer wakings and packets](thrift.md) | small messages ride on ticks; sweeps, one thread and slower waves lost |
+| [Protocol versions](protocol-versions.md) | a hello offers a range, so that validators can upgrade one at a time |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
 | [The transport](transport.md) | Netty, with two links to each peer and an inbox for each validator |
 | [Frames](frames.md) | the Java client's requests leave HTTP, and what a bid and a connection cost |

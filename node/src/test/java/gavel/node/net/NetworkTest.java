@@ -152,6 +152,16 @@ class NetworkTest {
     }
 
     @Test
+    void namesTheProtocolOfAnEarlierRelease() throws Exception {
+        Network<Note> present = start(roster.site(ONE), Runnable::run);
+        start(roster.site(TWO).speaking(new Protocols(4, 4)), Runnable::run);
+        await(
+                "refusal",
+                () -> send(present, TWO, note(1, 1)) && problem(present, TWO).startsWith("it speaks protocol 4,"));
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
     void aReceiverThatHasStoppedFillsNobodysMemoryAndThenGoesOn() throws Exception {
         try (CoreThread stalled = new CoreThread(Throwable::printStackTrace)) {
             Network<Note> receiver = start(roster.site(ONE), stalled);
