@@ -320,8 +320,4 @@ public final class CancelledAuctions {
     private Optional<Work> work(Digest auction) {
         return Optional.ofNullable(works.get(auction));
     }
-
-    private boolean isArchived(Digest auction) {
-        return Archived.has(self.store(), auction);
-    }
 }
