@@ -15,6 +15,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Less work for each bid](less-work-for-each-bid.md) | 14 members and 7 witnesses do a chunk's work, and the rest take their signed word |
 | [A faster, simpler opening](faster-opening.md) | idle cores work ahead, and one rule decides who takes over a chunk |
 | [Share work in spare time](spare-time.md) | what a bid costs, why niceness does not protect receipts, and balancing the end |
+| [From the close to the result](time-to-results.md) | the critical path, and cheaper links and witnesses |
 | [Key links](key-links.md) | a bid carries an earlier one's key, so that few need shares |
 | [Proving a blind](proved-blinds.md) | the log takes a blind only with a cut-and-choose proof |
 | [The curve kernel](curve-kernel.md) | our own arithmetic on the Vector API, in place of libsodium |
