@@ -13,7 +13,7 @@ public final class BidKeys {
     private final long[] low = new long[LANES];
     private final int[] startsOfU = new int[LANES];
 
-    /** @param startOfU of the link's target */
+    /** Sets a lane to follow a link, given the start of its target's u. */
     public void set(int lane, BidKey key, Link link, int startOfU) {
         linkMasks.set(lane, key.high(), key.low(), link.position());
         high[lane] = link.high();
