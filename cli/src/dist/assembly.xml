@@ -29,7 +29,15 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- What the manual links to. -->
+        <include>journal/**</include>
+        <include>node/src/main/resources/gavel/node/api/openapi.yaml</include>
+        <include>protocol/src/test/resources/*-vectors.json</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/notices</directory>
+      <outputDirectory>.</outputDirectory>
     </fileSet>
   </fileSets>
   <dependencySets>

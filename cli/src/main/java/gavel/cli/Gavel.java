@@ -26,6 +26,7 @@ import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -98,13 +99,14 @@ public final class Gavel {
 
     /**
      * A fresh parser. Describing every command takes a third of a second, so if {@code args} start with one, it gets only
-     * that. Tests set its output and error writers, and execute it.
+     * that. A validator relies on this, since it runs without the rehearsal module. Tests set its output and error writers, and execute it.
      */
     public static CommandLine commandLine(String... args) {
         CommandLine line = new CommandLine(new Gavel());
-        named(COMMANDS, args, 0)
+        String[] words = Arrays.stream(args).dropWhile("--json"::equals).toArray(String[]::new);
+        named(COMMANDS, words, 0)
                 .ifPresentOrElse(
-                        command -> line.addSubcommand(narrowed(command, args)),
+                        command -> line.addSubcommand(narrowed(command, words)),
                         () -> COMMANDS.forEach(line::addSubcommand));
         line.setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Money.class, converter(Decimals::parse))
