@@ -48,3 +48,20 @@ The thirteenth book was refused for lack of room, probably because the allowance
 
 A program no longer sorts each line's past for each look, or all its slots for each read. Those two changes were not timed singly. A command still loads its whole outbox, which took 1.5 s
 for 15 books. Ending that needs a stored index of each line's last word.
+
+## A second round of speed
+
+Again four validators and the client shared three cores of a busy machine, and old and new were not timed in turn. The targets are still unproved.
+
+| change | before | after |
+| --- | --- | --- |
+| members have hashed keys and no proof, since no share is ever made of one | 6.3 s from the command line, 11.7 s of processor time | 4.0 to 4.5 s, and 6.8 to 8.5 s |
+| `bid set` then does better with the quick compiler alone | the figures above | 3.9 s, and 5.3 s |
+| a `shortcut` file leaves out the books that a later one has swept | 6.1 s after 14 books | 3.7 s |
+| threads' changes are sealed together, and take the folder's lock less often | 1.7 s for 2,000 calls | 1.2 to 1.3 s |
+
+A CRC in the journals, one hash for each mark and parallel planning came together, and were not timed singly. Two runs of `book-speed.sh 10000 10` then gave 1.2 to 1.3 s and 2.1 to 2.2 s
+for a warm program's book, and 3.2 to 3.8 s and 5.0 to 5.4 s for a command's. In the first, the desk's API took 1.5 s and Python 1.2 s. The profile is now flat, and half of a program's processor time is the compiler's.
+`bid list` still reads every book, as does any command after a postponement, and a running program keeps them all in memory.
+
+Sweeps add 0.25 to 0.5 s of one thread's time to the tally of 1.5 million entries in books (`TallyTiming BOOKS`). The first form read each member's row and took 1.1 to 1.4 s.

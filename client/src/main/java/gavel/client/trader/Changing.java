@@ -193,8 +193,10 @@ final class Changing {
                 .orElseGet(() -> planner.mark(line.id().lot(), reference));
         boolean namesBid = !name.reference().isEmpty()
                 || !(name.which().isEmpty() || name.which().equals(line.id().lot()));
-        // A bid that no read shows yet may be on any line.
+        // On a lot that shows no bid at all, the one that is meant may be on its way to any line.
         boolean isUnseen = line.shown().isEmpty()
+                && view.on(line.id().lot()).stream()
+                        .allMatch(other -> other.shown().isEmpty())
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
         boolean wasRenewed = name.which().equals(name.lot());

@@ -190,4 +190,13 @@ class RemaindersTest {
         main.send(Way.NEVER_READ, replace("a", 50));
         assertThat(auction.standing()).containsExactly("north 50");
     }
+
+    @Test
+    void aWithdrawalByReferenceThatIsGivenTwiceLeavesTheLotsOtherBids() {
+        Request byReference = new Request.Withdraw(List.of(BidName.of("north", "a")));
+        main.send(byReference);
+        main.send(place(wish("north", 190, "b")), Slip.Kind.FURTHER);
+        main.send(byReference);
+        assertThat(auction.standing()).containsExactly("north 190");
+    }
 }
