@@ -58,7 +58,27 @@ which is a third of the day in a third of the time. Before is 451afdc1, and afte
 | after | commands | 489 | -390 | 1,053 | 8.8 | 12,082 | 17% | held |
 
 The reading threads' time for one read fell from 8.2 to 1.3 ms, and their peak from 7.7 cores to 2.6. In the run that broke the promise, the host kept
-the cores waiting for 24 s in all, and in the others for under 2. The whole day has not been run again.
+the cores waiting for 24 s in all, and in the others for under 2.
+
+## A cheaper read, and the whole day
+
+A profile of four validators with half of 6,000 accounts reading showed three more costs. Each figure is from one run, in ms of processor time a second.
+
+| cost | before | after |
+| --- | --- | --- |
+| a validator looked each of an account's entries up in the asker's list. It now merges the two, and searches from the latest entry back | 26 and 34 | 14 |
+| it read its thread's time three times for each answer, and now once in a millisecond | 10 and 13 | about 1 |
+| the client signed for every validator in each read, and now keeps the signatures | 60 | under 10 |
+
+The load's largest cost, 160, is checking its own bids, which a real folder would have listed as known.
+
+Then `benchmarks/whole-day.sh --seed 9341` ran on f1eabfab, once with `--reading-programs 10` and once without. The host kept the cores waiting twice as long as on any of the days [with lines](cost-of-lines.md),
+and even the day without readers missed bids. So **these runs do not show that reads are cheap enough**, and they need repeating.
+
+| readers | missed bids | rush wait, ms | CPU per bid, µs | reads; with no quorum; their median wait | verdict | host wait, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 25,514 | 5,575 | 1,799 | | held | 889 |
+| a tenth | 68,578 | 5,726 | 1,863 | 152,760; 0; 60 ms | held | 755 |
 
 ## What is left
 

@@ -21,7 +21,17 @@ Every answer was checked against the result. A bid is *passed over* if it is mis
 | a new bid goes on a silent connection too, and does not wait for a handshake | bids lay at their clients with no place in any queue | in `ClientPolicyTest`'s overload, 44 and 44 passed over on two seeds, and then 11 and 0 |
 | dial less after a late notice, and ever more slowly while handshakes are unanswered | that model had 1.4 handshakes for each bid | none passed over on four seeds |
 
-The parts of a row were not measured apart.
+The parts of a row were not measured apart. The start (4d769555) and the whole change then ran in turn, while the machine was far busier, with a load near 150. There was time for only one run of the change.
+
+| passed over; counted | before | after | before, again |
+| --- | --- | --- | --- |
+| 24,000 a second, shared connections | 94,039; 47,891 | 0; 72,854 | |
+| 9,000, own connections | 49,454; 21,977 | 12,600; 10,210 | 47,895; 13,581 |
+| 3,000 for 14 s, own connections | 11,262; 24,225 | 1,359; 21,860 | |
+| 1,000, own connections, and three validators paused from 5 to 3 s before the close | 473; 8,506 | 1,005; 5,810 | 1,543; 7,000 |
+
+With own connections that run counted fewer bids than the start did, and these runs cannot say whether the machine was the cause. On quieter cores, earlier steps had passed over none in three runs of
+the third row. In the fourth they had passed over none in three runs, and 13 and 482 when it was the validators' first outage, whose code was still cold.
 
 ## Options that were not built
 
