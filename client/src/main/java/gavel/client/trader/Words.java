@@ -416,6 +416,9 @@ final class Words {
     private void index(Word word) {
         if (word.scope() instanceof Scope.Conditional(long seen, boolean _)) {
             leastSeen = Math.min(leastSeen, seen);
+        } else if (word.precedence.revision() == 0) {
+            // No sweep ends a plain bid, so an earlier book may have its withdrawal.
+            leastSeen = 0;
         }
         reachDownTo(Math.min(leastSeen, word.precedence.revision() - 1));
         bySlot.put(word.slot, word);

@@ -147,7 +147,9 @@ final class NaiveTally {
             return sets.isIncomplete(bid) ? Status.INCOMPLETE : Status.LOT_WITHDRAWN;
         }
         boolean stands = line(bid).stream().limit(1).anyMatch(copy::equals)
-                && (bid.revision() == 0 || sweepsAfter(bid).isEmpty());
+                && (bid.revision() == 0
+                        ? beside(bid).allMatch(other -> other.equals(bid) || hasLapsed(other))
+                        : sweepsAfter(bid).isEmpty());
         if (bid.entry().isWithdrawal(0)) {
             return stands ? Status.APPLIED : Status.VOID;
         }
