@@ -1,6 +1,8 @@
 /** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
 const STEP_MS = 100;
 const FRESH_MS = 60_000;
+/** A stopwatch gains less than this part. */
+const DRIFT = 1e-4;
 
 /** One validator's time, and this machine's stopwatch when it arrived. */
 export interface Sample {
@@ -61,7 +63,14 @@ export class Clock {
     const began = { gapMs: gapMs(), beganMs: performance.now() };
     const samples = await ask();
     const aheadMs = samples.map(({ clockMs, stopwatchMs }) => clockMs - stopwatchMs).sort((a, b) => b - a);
-    this.last = { ...began, aheadMs: aheadMs[this.overlap - 1] as number };
+    const readMs = aheadMs[this.overlap - 1] as number;
+    // Answers that were handled late make the time seem early, by up to the wait. Within that, an earlier reading still holds.
+    const { last } = this;
+    const keptMs =
+      last && Math.abs(gapMs() - last.gapMs) < STEP_MS
+        ? last.aheadMs - DRIFT * (performance.now() - last.beganMs)
+        : readMs;
+    this.last = { ...began, aheadMs: Math.max(readMs, Math.min(keptMs, readMs + performance.now() - began.beganMs)) };
     return samples;
   }
 }
