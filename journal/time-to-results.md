@@ -58,3 +58,5 @@ its runs differ by about 100 ms. All figures here are from a busy host.
 - **Six million.** The machines were full 9 s before the close, so checks and filing ran 5 s past it. The heads' entries had left the heap, and reading their batches back cost about 3 core-seconds.
 - **Rows** could be hashed during bidding if a page did not begin with its lot's count. That changes what readers verify.
 - **Wasted early shares** are about 110,000 of 199,000, or about 25 µs a bid. A longer wait [crowds the rush](key-links.md#measured), so it stayed.
+- **No links.** Such a day has not been shown to be as quick as 3.0.0. Four validators on four busy cores, with 120,000 bids, took 2.3, 2.1 and 1.4 s, and 3.0.0 took 0.9 and 1.5 between them.
+  Each head now takes two more hashes, and parts of the opening still ran interpreted.

@@ -1,12 +1,15 @@
 package gavel.node.host;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Measures how many cores this process has used, and how many of those that it may run on were idle. For one thread. */
@@ -23,6 +26,7 @@ final class CpuTimes {
 
     private final Path proc;
     private final LongSupplier ownNs;
+    private final Set<String> allowed = new HashSet<>();
     private Reading last = new Reading(Long.MIN_VALUE, 0, 0);
 
     /** {@code proc} is Linux's /proc. */
@@ -51,26 +55,31 @@ final class CpuTimes {
 
     /** A processor's line has its times for user, nice, system, idle and waiting for a disk, and then more. */
     private long idleNs() {
-        try (Stream<String> lines = Files.lines(proc.resolve("stat"))) {
-            BitSet allowed = allowed();
-            return lines.skip(1)
-                    .takeWhile(line -> line.startsWith("cpu"))
-                    .map(line -> line.substring("cpu".length()).split(" ", -1))
-                    .filter(times -> allowed.get(Integer.parseInt(times[0])))
-                    .mapToLong(times -> NS_PER_JIFFY * (Long.parseLong(times[4]) + Long.parseLong(times[5])))
-                    .sum();
+        try (BufferedReader lines = Files.newBufferedReader(proc.resolve("stat"))) {
+            if (allowed.isEmpty()) {
+                readAllowed();
+            }
+            long jiffies = 0;
+            for (String line; (line = lines.readLine()) != null && line.startsWith("cpu"); ) {
+                if (allowed.contains(line.substring(0, line.indexOf(' ')))) {
+                    String[] times = line.split(" ", -1);
+                    jiffies += Long.parseLong(times[4]) + Long.parseLong(times[5]);
+                }
+            }
+            return jiffies * NS_PER_JIFFY;
         } catch (IOException notLinux) {
             return 0;
         }
     }
 
-    private BitSet allowed() throws IOException {
-        BitSet allowed = new BitSet();
+    /** Only once, since the core's thread measures 25 times a second in the rush. */
+    private void readAllowed() throws IOException {
         Files.readAllLines(proc.resolve("self/status")).stream()
                 .filter(line -> line.startsWith("Cpus_allowed_list:"))
                 .flatMap(line -> Stream.of(line.split("[\\s,]+")).skip(1))
                 .map(range -> range.split("-", -1))
-                .forEach(ends -> allowed.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1));
-        return allowed;
+                .flatMapToInt(ends ->
+                        IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
+                .forEach(number -> allowed.add("cpu" + number));
     }
 }
