@@ -234,7 +234,7 @@ All three commits were reverted, and came back in 3.0.0 once [that was understoo
 
 Each planted bug used to have a list of seeds that had caught it. Some needed one day in several hundred, so any change of timing made the test search, and it went from 185 to 575 s.
 Most bugs now have a scene: a small, calm cluster with a script, such as "three vote for a liar's batch, one loses its disk, and nobody may fetch it". The invariants are
-the simulator's own, the symptom is the same, and the same day must pass without the bug. No seed is kept. All of them took under two minutes on four cores, and three quarters were caught on
+the simulator's own, the symptom is the same, and the same day must pass without the bug. No seed is kept. The test takes 239 s on four busy cores, and three quarters of the bugs were caught on
 their first day. The slowest needed ten.
 
 The price is that the test no longer shows that *random* days reach those windows. "A deposit for an overridden bid" also changed the bid's status, which

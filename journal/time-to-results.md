@@ -3,7 +3,7 @@
 ## The problem
 
 With [key links](key-links.md), the standard day on 21 four-core machines 20 ms apart had results after 2.15 s. The targets were 1 s, 1.5 s with seven gone, and 3 s for
-6 million bids. **None was met.** With the first two changes below, single runs gave 1.7 s, 6.1 s and 14 s.
+6 million bids. **None was met.** With the first two changes below, single runs gave 1.7 s, 6.1 s and 14 s. With the next two, the first two days gave 1.57 s and 5.5 s.
 
 ## The critical path
 
@@ -48,7 +48,7 @@ its runs differ by about 100 ms. All figures here are from a busy host.
 
 ## Wrong guesses
 
-- That an opener could simply drop a stale attempt. Its own request counted as a sign that the chunk had been begun, so the new attempt waited a turn of 250 ms. The 1.7 s above has that fault.
+- That an opener could simply drop a stale attempt. Its own request counted as a sign that the chunk had been begun, so the new attempt waited a turn of 250 ms. All the figures above have that fault.
 - That one check of many chunks' keys would cost far less than one for each. Different blinds need weights of full length, which takes most of the gain back. The rest came from fewer messages.
 
 ## What is left
