@@ -113,7 +113,7 @@ class MidAuctionMaker {
         Thread sending = Thread.ofVirtual().start(() -> admin.gavel("bid send @bids.csv --auction open" + as("emil")));
         assertThat(sending.join(IN_FLIGHT)).as("the bid has an answer").isFalse();
         assertThat(Folders.walk(folder.resolve("emil")))
-                .anyMatch(file -> file.toString().endsWith(".bids"));
+                .anyMatch(file -> file.endsWith("outbox") && file.toFile().length() > 0);
     }
 
     /** What this release itself makes of these disks. */
