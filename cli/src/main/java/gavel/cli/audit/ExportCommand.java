@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -66,9 +67,16 @@ final class ExportCommand extends ClusterAction {
         if (!info.hasEnded()) {
             throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");
         }
+        boolean ownsFolder = !Presence.exists(out);
         Export.Manifest manifest;
         try (Bars bars = new Bars(this::progress)) {
             manifest = Exporter.export(client, info.id(), pass, new Export(out), bars);
+        } catch (RuntimeException e) {
+            // Half an export would stop the same command from being given again.
+            if (ownsFolder) {
+                FileUtils.deleteQuietly(out.toFile());
+            }
+            throw e;
         }
         print(
                 manifest,

@@ -111,8 +111,11 @@ class ArchivesTest {
         admin.ok(ARCHIVE + CONFIGS[1]);
         admin.ok(ARCHIVE + CONFIGS[2]);
         admin.refused(rows, 1, "archived");
+        String export = "audit export tuesday --out @tuesday" + ReleasesTest.EXCHANGE;
+        admin.refused(export, 1, "archived");
 
         admin.ok(UNARCHIVE + file);
+        admin.ok(export);
         assertThat(admin.ok(rows)).contains("150.25");
         List<String> keys = keysIn(file);
         admin.stop(CONFIGS);
