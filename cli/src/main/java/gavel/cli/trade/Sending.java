@@ -38,6 +38,9 @@ abstract class Sending extends TraderAction {
 
     private final Moment typed = Moment.now();
 
+    /** The command runs again after a handover, and a pipe can be read only once. */
+    private @Nullable Request read;
+
     /** The terms of the auction that the request went to. */
     private @Nullable Listing listing;
 
@@ -72,7 +75,8 @@ abstract class Sending extends TraderAction {
                     return meant;
                 },
                 Thread::startVirtualThread);
-        Request request = request(trader);
+        Request request = read == null ? request(trader) : read;
+        read = request;
         Bids bids = Futures.join(found);
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {

@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,6 +125,16 @@ class FollowingHandoversTest {
         assertThat(ran.exit()).isZero();
         assertThat(ran.notes()).contains("to cluster " + second.id(), "to cluster " + third.id());
         assertThat(ClusterFile.read(file).id()).isEqualTo(first.id());
+    }
+
+    @Test
+    void bidsFromAPipeFollowToo() throws Exception {
+        Path pipe = file.resolveSibling("bids.csv");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "lot,amount\nnorth,20\n")));
+        assertThat(admin.ok("bid send %s --account @anna --auction weekly --cluster %s".formatted(pipe, file)))
+                .contains("1 acknowledged");
     }
 
     @Test
