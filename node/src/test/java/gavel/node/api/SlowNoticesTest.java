@@ -1,0 +1,71 @@
+package gavel.node.api;
+
+import gavel.client.Exchange;
+import gavel.client.Network;
+import gavel.client.Times;
+import gavel.client.net.Call;
+import gavel.client.net.Dialer;
+import gavel.client.net.Links;
+import gavel.core.message.LaneMessage;
+import gavel.crypto.sign.SigningKey;
+import gavel.node.LocalRoster;
+import gavel.node.Node;
+import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SlowNoticesTest {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final SigningKey ANNA = SigningKey.generate(RANDOM);
+
+    @Test
+    void whileReceiptsAreSlowARequestGetsAllItsNoticesInOnePacket(@TempDir Path folder) throws Exception {
+        LocalRoster roster = LocalRoster.create(folder, 2, 2, 1);
+        Cluster cluster = roster.holdCeremony();
+        try (Node _ = Node.start(roster.config(1));
+                Node _ = Node.start(
+                        roster.config(2), UnaryOperator.identity(), (_, it) -> !(it instanceof LaneMessage));
+                Network network = new Network(cluster);
+                Dialer dialer = new Dialer(cluster, 1)) {
+            Exchange exchange = network.client().exchange(LocalRoster.EXCHANGE);
+            var anna = new Instruction.Enrolment("anna", ANNA.verifyingKey(), Optional.empty());
+            exchange.order(new Instruction.Enrol(List.of(anna))).join();
+            Listing listing = new Listing(
+                    "day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
+            exchange.list(listing, List.of(new Money(100))).join();
+            Sealer sealer = new Sealer(cluster, listing.id(cluster));
+            var draft = new Sealer.Draft(new Sealer.Bidder(ANNA, 0), 0, new Money(5), Money.ZERO, Optional.empty());
+            Links links = new Links(cluster, dialer, dialer.nextLoop(), 0, 1, () -> false, Times::nowNs);
+            AtomicBoolean together = new AtomicBoolean();
+
+            LocalRoster.await("three notices come in one read", () -> {
+                Call bid = Call.post(
+                        Urls.entries(listing.id(cluster)),
+                        sealer.bids(List.of(draft), RANDOM).bytes());
+                AtomicInteger notices = new AtomicInteger();
+                Runnable onNotice = () -> {
+                    if (notices.incrementAndGet() == 1) {
+                        links.loop().execute(() -> together.compareAndSet(false, notices.get() == 3));
+                    }
+                };
+                links.loop().execute(() -> links.to(1).submit(bid, onNotice, _ -> {}, _ -> {}));
+                return together.get();
+            });
+        }
+    }
+}
