@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -73,45 +74,49 @@ public final class Results {
      * @return nothing if this process does not hold the auction's rows
      */
     public Optional<List<ProvedPage>> pages(Digest auction, int lot, int number, int lastLot, int limit) {
-        return published(auction)
-                .flatMap(published -> rows(published).map(rows -> {
-                    List<ProvedPage> pages = new ArrayList<>();
-                    Optional<ProvedPage> next =
-                            lot >= 0 && lot <= lastLot && number >= 0 ? rows.page(lot, number) : Optional.empty();
-                    while (next.isPresent() && pages.size() < Math.min(limit, MAX_PAGES)) {
-                        pages.add(next.get());
-                        next = after(next.get().page(), rows, lastLot);
-                    }
-                    return pages;
-                }));
+        return read(auction, (_, rows) -> {
+            List<ProvedPage> pages = new ArrayList<>();
+            Optional<ProvedPage> next =
+                    lot >= 0 && lot <= lastLot && number >= 0 ? rows.page(lot, number) : Optional.empty();
+            while (next.isPresent() && pages.size() < Math.min(limit, MAX_PAGES)) {
+                pages.add(next.get());
+                next = after(next.get().page(), rows, lastLot);
+            }
+            return pages;
+        });
     }
 
     /** What became of a slot whose account lives in this shard. */
     public SlotFate fate(Digest auction, Digest slot) {
-        return Archived.unless(self.store(), auction, () -> fateByRows(auction, slot))
-                .orElseGet(SlotFate.Unknown::new);
-    }
-
-    private SlotFate fateByRows(Digest auction, Digest slot) {
         return fates(auction, List.of(slot)).getFirst();
     }
 
     /** The same for several, with one proof for all that are on one page. */
     public List<SlotFate> fates(Digest auction, List<Digest> slots) {
-        Optional<Published> published = published(auction);
-        Optional<Rows> rows = published.flatMap(this::rows);
-        if (rows.isEmpty()) {
-            return Collections.nCopies(slots.size(), new SlotFate.Unknown());
-        }
+        return read(auction, (published, rows) -> fatesIn(published, rows, slots))
+                .orElseGet(() -> Collections.nCopies(slots.size(), new SlotFate.Unknown()));
+    }
+
+    /** Empty unless the rows were all here throughout, since one that has left for an archive would seem never to have been. */
+    private <T> Optional<T> read(Digest auction, BiFunction<Published, Rows, T> reader) {
+        return Archived.unless(
+                        self.store(),
+                        auction,
+                        () -> published(auction)
+                                .flatMap(published -> rows(published).map(rows -> reader.apply(published, rows))))
+                .orElseGet(Optional::empty);
+    }
+
+    private static List<SlotFate> fatesIn(Published published, Rows rows, List<Digest> slots) {
         Set<Digest> asked = new HashSet<>(slots);
         Map<Digest, SlotFate> proved = new HashMap<>();
         List<SlotFate> fates = new ArrayList<>();
         for (Digest slot : slots) {
-            if (!proved.containsKey(slot) && rows.get().find(slot).orElse(null) instanceof ProvedPage page) {
+            if (!proved.containsKey(slot) && rows.find(slot).orElse(null) instanceof ProvedPage page) {
                 SlotFate beside = new SlotFate.Beside(fates.size());
                 page.page().slots().stream().filter(asked::contains).forEach(other -> proved.put(other, beside));
                 fates.add(new SlotFate.Included(
-                        new ProvedRow(published.orElseThrow().lot(page.page().lot()), page.proofOf(asked))));
+                        new ProvedRow(published.lot(page.page().lot()), page.proofOf(asked))));
             } else {
                 fates.add(proved.getOrDefault(slot, new SlotFate.Excluded()));
             }

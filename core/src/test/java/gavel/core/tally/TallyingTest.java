@@ -85,7 +85,11 @@ class TallyingTest {
         day.runMs(500);
         Archived.TABLE.put(day.at(1, 0).self.store(), true, day.auction.id());
         day.runMs(100);
-        assertThat(day.at(1, 0).results.fate(day.auction.id(), Digest.ZERO)).isEqualTo(new SlotFate.Unknown());
+        Results results = day.at(1, 0).results;
+        assertThat(results.fate(day.auction.id(), Digest.ZERO)).isEqualTo(new SlotFate.Unknown());
+        assertThat(results.fates(day.auction.id(), List.of(Digest.ZERO))).containsExactly(new SlotFate.Unknown());
+        assertThat(results.pages(day.auction.id(), Tallies.LOTS, 0, Tallies.LOTS, 1))
+                .isEmpty();
     }
 
     @Test
