@@ -5,7 +5,9 @@ import gavel.protocol.file.Json;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
@@ -24,6 +26,8 @@ import picocli.CommandLine.Spec;
 public abstract class Action implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
+
+    private final Map<Map.Entry<Sheet.Layout<?>, Path>, List<?>> read = new HashMap<>();
 
     protected abstract Exit run() throws Exception;
 
@@ -70,8 +74,11 @@ public abstract class Action implements Callable<Integer> {
         spec.commandLine().getErr().println(line);
     }
 
+    /** It reads a file once, since a command runs again after a handover, and the file may be a pipe. */
+    @SuppressWarnings("unchecked") // The layout is part of the key.
     protected final <T> List<T> rows(Sheet.Layout<T> layout, Path file) {
-        return layout.read(file).rows();
+        return (List<T>) read.computeIfAbsent(
+                Map.entry(layout, file), _ -> layout.read(file).rows());
     }
 
     /** A progress bar, which shows only on a terminal. */

@@ -127,14 +127,18 @@ class FollowingHandoversTest {
         assertThat(ClusterFile.read(file).id()).isEqualTo(first.id());
     }
 
-    @Test
-    void bidsFromAPipeFollowToo() throws Exception {
+    @ParameterizedTest
+    @CsvSource({
+        "bid send --account @anna --auction weekly, 'lot,amount north,20', 1 acknowledged",
+        "exchange credit --key @exchange.key --reference first, 'account,amount anna,100', ordered before"
+    })
+    void soDoesOneThatReadsAPipe(String command, String rows, String expected) throws Exception {
         Path pipe = file.resolveSibling("bids.csv");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, "lot,amount\nnorth,20\n")));
-        assertThat(admin.ok("bid send %s --account @anna --auction weekly --cluster %s".formatted(pipe, file)))
-                .contains("1 acknowledged");
+        Thread.startVirtualThread(new FutureTask<>(() -> Files.writeString(pipe, rows.replace(' ', '\n') + "\n")));
+        assertThat(admin.ok("%s %s --cluster %s".formatted(command, pipe, file)))
+                .contains(expected);
     }
 
     @Test
