@@ -38,7 +38,7 @@ export class Envelopes {
 
   /** Shows that the sealer knew `r`, and binds the ciphertext to `label`. The nonce differs for two bids even if `random` repeats. */
   prove(label: Hex, u: Uint8Array, body: Uint8Array, r: bigint, random: bigint): Uint8Array {
-    const s = (random + scalar(hexToBytes(hash("tdh2-nonce", numberToBytesLE(r, SCALAR_BYTES), body)))) % ORDER;
+    const s = (random + scalar(hexToBytes(hash("tdh2-nonce", numberToBytesLE(r, SCALAR_BYTES), label)))) % ORDER;
     const points = [this.second.multiply(r), Point.BASE.multiply(s), this.second.multiply(s)];
     const commitments = concatBytes(...points.map((point) => point.toBytes()));
     const e = bytesToNumberLE(hexToBytes(hash("tdh2-challenge", this.sealingKey, label, u, commitments, body)));

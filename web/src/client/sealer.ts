@@ -336,7 +336,9 @@ export class Sealer {
     random: Random,
     links: Links | Chain = writeOnly ? this.#links.writeOnly : this.#links.readable,
   ): Entry {
-    const r = writeOnly ? scalar(random(64)) : this.randomness(header);
+    const r = writeOnly
+      ? scalar(hexToBytes(this.secret("write-only-randomness", header, random(64), plaintext)))
+      : this.randomness(header);
     const isMember = isMemberHeader(header);
     const { u, k } = isMember ? this.memberPair(header) : this.envelopes.pair(r);
     const key = this.bidKey(header, u, k);

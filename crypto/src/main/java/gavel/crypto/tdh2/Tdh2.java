@@ -74,7 +74,7 @@ public final class Tdh2 {
 
     /**
      * The same with a mask of the caller's. Two proofs with one nonce would give r away, so here the nonce also depends on r
-     * and the body, in case a restored machine draws the same bytes twice.
+     * and the label, in case a restored machine draws the same bytes twice. The label must therefore cover the body.
      */
     public static List<Ciphertext> seal(
             ThresholdKey key, List<Scalar> r, Masker masker, Labeller labeller, RandomGenerator random) {
@@ -83,13 +83,13 @@ public final class Tdh2 {
                 r,
                 masker,
                 labeller,
-                (secret, body) -> Scalar.random(random).add(nonceOffset(secret, body)));
+                (secret, label) -> Scalar.random(random).add(nonceOffset(secret, label)));
     }
 
-    private static Scalar nonceOffset(Scalar r, byte[] body) {
+    private static Scalar nonceOffset(Scalar r, Digest label) {
         MessageDigest sha = NONCE.start();
         sha.update(r.bytes());
-        return Scalar.reduce(sha.digest(body));
+        return Scalar.reduce(sha.digest(label.bytes()));
     }
 
     private static List<Ciphertext> seal(
@@ -97,7 +97,7 @@ public final class Tdh2 {
             List<Scalar> r,
             Masker masker,
             Labeller labeller,
-            BiFunction<Scalar, byte[], Scalar> nonce) {
+            BiFunction<Scalar, Digest, Scalar> nonce) {
         Group group = Group.standard();
         FixedBase second = group.fixedBase(SECOND_GENERATOR);
         int count = r.size();
@@ -107,8 +107,11 @@ public final class Tdh2 {
         List<byte[]> bodies = IntStream.range(0, count)
                 .mapToObj(i -> masker.body(i, u.get(i), k.get(i)))
                 .toList();
+        List<Digest> labels = IntStream.range(0, count)
+                .mapToObj(i -> labeller.label(i, u.get(i), bodies.get(i)))
+                .toList();
         List<Scalar> s = IntStream.range(0, count)
-                .mapToObj(i -> nonce.apply(r.get(i), bodies.get(i)))
+                .mapToObj(i -> nonce.apply(r.get(i), labels.get(i)))
                 .toList();
         Elements uBar = multiples(second, r);
         Elements w = multiples(group.generator(), s);
@@ -121,7 +124,7 @@ public final class Tdh2 {
             uBar.get(i).write(proof, Proof.U_BAR);
             w.get(i).write(proof, Proof.W);
             wBar.get(i).write(proof, Proof.W_BAR);
-            Scalar e = challenge(key, labeller.label(i, u.get(i), body), u.get(i), proof, 0, body);
+            Scalar e = challenge(key, labels.get(i), u.get(i), proof, 0, body);
             sealed.add(new Ciphertext(u.get(i), Proof.complete(proof, s.get(i).add(e.multiply(r.get(i)))), body));
         }
         return sealed;

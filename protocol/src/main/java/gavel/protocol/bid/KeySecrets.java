@@ -7,6 +7,7 @@ import gavel.protocol.Money;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.security.MessageDigest;
+import java.util.random.RandomGenerator;
 
 /**
  * What only the holder of an account's key can work out for one auction. Each is a hash of the key's seed and the
@@ -20,6 +21,7 @@ public final class KeySecrets {
     private static final Domain MEMBER = new Domain("member-secret");
     private static final Domain MEMBER_U = new Domain("member-u");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
+    private static final Domain WRITE_ONLY = new Domain("write-only-randomness");
 
     private final Digest seed;
     private final Digest auction;
@@ -72,6 +74,18 @@ public final class KeySecrets {
     /** The r of the entry whose header starts here. */
     Scalar randomness(byte[] bytes, int at) {
         return Scalar.reduce(withHeader(RANDOMNESS, bytes, at).digest());
+    }
+
+    /**
+     * An r that not even the key can work out again. Shares of one bid would open another with the same r, so it covers the whole
+     * bid, in case a restored machine draws the same bytes again.
+     */
+    Scalar writeOnlyRandomness(byte[] bytes, int at, Content content, RandomGenerator random) {
+        MessageDigest sha = withHeader(WRITE_ONLY, bytes, at);
+        byte[] fresh = new byte[2 * Scalar.SIZE];
+        random.nextBytes(fresh);
+        sha.update(fresh);
+        return Scalar.reduce(sha.digest(content.encode()));
     }
 
     /**

@@ -188,8 +188,7 @@ public record Sealer(Cluster cluster, Digest auction) {
         CurrentLayout.putCommitHeader(commit, first.revision().value(), key, Commit.of(slots));
         commit.putLong(Entries.TAG_AT, tag);
         CurrentLayout.putScope(commit.array(), 0, scope);
-        Scalar r = writeOnly ? Scalar.random(random) : secrets.randomness(commit.array(), 0);
-        Unsealed nothing = new Unsealed(0, bidder.shard(), new Content(0, 0), r);
+        Unsealed nothing = unsealed(commit.array(), 0, bidder, new Content(0, 0), writeOnly, random);
         var _ = chain(commit.array(), putCiphertexts(commit.array(), List.of(nothing), random), last);
         List<Entries> members = inRuns(
                 IntStream.range(0, values.size()).boxed().toList(),
@@ -252,8 +251,8 @@ public record Sealer(Cluster cluster, Digest auction) {
                     draft.deposit(),
                     draft.change().map(Change::line).orElse(CurrentLayout.NO_LINE),
                     Entries.NO_MARK);
-            bids.add(new Unsealed(
-                    at, draft.bidder().shard(), new Content(draft.amount().cents(), 0), Scalar.random(random)));
+            bids.add(unsealed(
+                    out.array(), at, draft.bidder(), new Content(draft.amount().cents(), 0), true, random));
         }
         putCiphertexts(out.array(), bids, random);
         return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
@@ -332,15 +331,19 @@ public record Sealer(Cluster cluster, Digest auction) {
         List<Unsealed> bids = new ArrayList<>();
         for (int i = 0; i < values.size(); i++) {
             Value value = values.get(i);
-            int at = i * Entries.SIZE;
             if (value.amount().isPresent()) {
-                Scalar r = writeOnly
-                        ? Scalar.random(random)
-                        : new KeySecrets(value.bidder().key(), auction).randomness(headers, at);
-                bids.add(new Unsealed(at, value.bidder().shard(), value.content(), r));
+                bids.add(unsealed(headers, i * Entries.SIZE, value.bidder(), value.content(), writeOnly, random));
             }
         }
         return bids;
+    }
+
+    private Unsealed unsealed(
+            byte[] headers, int at, Bidder bidder, Content content, boolean writeOnly, RandomGenerator random) {
+        KeySecrets secrets = new KeySecrets(bidder.key(), auction);
+        Scalar r =
+                writeOnly ? secrets.writeOnlyRandomness(headers, at, content, random) : secrets.randomness(headers, at);
+        return new Unsealed(at, bidder.shard(), content, r);
     }
 
     /** Uses every processor, and keeps the order. A simulation's seeded generator must be drawn in turn, so it gets one thread. */

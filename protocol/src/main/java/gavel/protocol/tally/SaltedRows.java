@@ -16,8 +16,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Hashes one page of a confidential auction, so that each row can be proved alone. Every row has a leaf and a salt of its own, so
- * the other leaves in a proof confirm no guess at their rows. They are padded to a full page and sorted, so a proof shows neither how
- * many rows the page has, nor where this one ranks among them.
+ * the other leaves in a proof confirm no guess at their rows. They are padded to a full page and sorted, so a proof does not show how
+ * many rows the page has. Of this row's place it shows only the order among leaves with the same first byte, which may be padding.
  */
 final class SaltedRows {
     static final int LEAVES_BYTES = Page.ROWS * Digest.SIZE;

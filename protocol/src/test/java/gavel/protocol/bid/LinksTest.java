@@ -8,9 +8,11 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.opening.LotShares;
 import gavel.wire.Digest;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for links, from the client that makes them to the amounts that a cut opens to. */
 class LinksTest {
@@ -195,6 +197,34 @@ class LinksTest {
         head.fixLink(() -> Optional.of(new Link(Link.position(B, 0), rivalsLink.high(), rivalsLink.low())));
         cut.add(B, Prepared.signed(List.of(head)));
         assertThat(cut.cents()).containsExactly(10, 20, NONE, 40);
+    }
+
+    @Test
+    void aCopyOfARivalsMembersOpensThroughNeitherCommit() {
+        Sealer.SealedSet rivals = cut.sealer.sealSet(List.of(value(anna, 10), value(anna, 20)), cut.random);
+        Sealer.SealedSet own = cut.sealer.sealSet(List.of(value(bert, 30), value(bert, 40)), cut.random);
+        cut.add(A, Entries.concat(List.of(rivals.members(), rivals.commit())));
+        byte[] commit = own.commit().bytes();
+        rivals.commit().link(0).write(commit, 0);
+        cut.add(B, cut.sealer.sign(commit, List.of(bert)));
+        for (Sealer.SealedSet joined : List.of(rivals, own)) {
+            ByteBuffer copy = ByteBuffer.wrap(rivals.members().only(1).bytes())
+                    .put(Entries.KEY_AT, bert.key().verifyingKey().bytes())
+                    .putLong(Entries.TAG_AT, joined.commit().tag(0));
+            cut.add(C, cut.sealer.sign(copy.array(), List.of(bert)));
+        }
+        assertThat(cut.cents()).containsExactly(10, 20, 0, 0, NONE, NONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a member has no ciphertext, and its commit is on no lot",
+            withExceptions = AssertionError.class)
+    void aLotsSharesCoverABidInASet() {
+        Entries members =
+                cut.sealer.sealSet(List.of(value(anna, 10)), cut.random).members();
+        LotShares.Sealed asked = new LotShares.Sealed(cut.sealer.auction(), 0, 0, members, Optional.empty());
+        assertThat(asked.check(cut.sealer.cluster()).openable().count()).isOne();
     }
 
     private Entries send(LaneId lane, Prepared bid) {

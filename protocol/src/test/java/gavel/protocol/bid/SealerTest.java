@@ -7,12 +7,10 @@ import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
-import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -64,7 +62,47 @@ class SealerTest {
         assertThat(dated.line(0, dated.slot(MONDAY, 0, 0))).isEqualTo(Line.startOf(slot));
     }
 
-    /** With one r and one nonce, the two proofs would give r away, and with it both amounts. */
+    /** With one u, the shares of either would open the other, though it was refused or is for a later auction. */
+    @Test
+    void writeOnlyEntriesFromTheSameRandomBytesHaveDifferentUs() {
+        List<Element> all = Stream.of(sealer, new Sealer(cluster, TUESDAY))
+                .flatMap(day -> Stream.of(190, 50)
+                        .flatMap(cents -> Stream.of(
+                                day.sealWriteOnly(List.of(bid(anna, cents)), new Random(7)),
+                                day.sealBook(List.of(bid(anna, cents)), true, new Random(7))
+                                        .commit(),
+                                day.bids(
+                                        List.of(new Sealer.Draft(anna, 0, new Money(cents), DEPOSIT, Optional.empty())),
+                                        new Random(7)))))
+                .map(entry -> entry.ciphertext(0).u())
+                .toList();
+        assertThat(all).doesNotHaveDuplicates();
+    }
+
+    /** They have one r and one body, so with one nonce their proofs would give r away. */
+    @Test
+    void oneBidSealedForTwoShardsFromTheSameRandomBytesHasTwoNonces() {
+        List<Element> commitments = Stream.of(anna, new Sealer.Bidder(anna.key(), 1))
+                .map(bidder -> sealer.seal(List.of(bid(bidder, 190)), new Random(7)))
+                .map(entry -> Element.read(entry.ciphertext(0).proof().bytes(), Element.SIZE))
+                .toList();
+        assertThat(commitments).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoBooksFromTheSameRandomBytesShareNoMask(boolean writeOnly) {
+        List<Long> masks = Stream.of(190, 50)
+                .map(cents -> sealer.sealBook(List.of(bid(anna, cents), bid(anna, 70)), writeOnly, new Random(7))
+                        .members())
+                .flatMap(members -> Stream.of(members.only(0), members.only(1)))
+                // A body's last bytes hide zeros.
+                .map(member -> Digest.read(member.bytes(), Entries.BODY_AT).w3())
+                .toList();
+        assertThat(masks).doesNotHaveDuplicates();
+    }
+
+    /** With one nonce, the shares of either would open the other. */
     @Test
     void twoWriteOnlyBidsFromTheSameRandomBytesHaveDifferentNonces() {
         List<Element> commitments = Stream.of(190, 50)
@@ -84,13 +122,13 @@ class SealerTest {
     }
 
     @Test
-    void twoWriteOnlyBidsWithOneRHaveTwoMasks() {
-        Ciphertext one =
-                sealer.sealWriteOnly(List.of(bid(anna, 190)), new Random(7)).ciphertext(0);
-        Ciphertext other =
-                sealer.sealWriteOnly(List.of(bid(anna, 50)), new Random(7)).ciphertext(0);
-        assertThat(one.u()).isEqualTo(other.u());
-        assertThat(Arrays.copyOfRange(one.body(), 16, 32)).isNotEqualTo(Arrays.copyOfRange(other.body(), 16, 32));
+    void twoBidsWithOneRHaveTwoKeys() {
+        Entries one = sealer.sealWriteOnly(List.of(bid(anna, 190)), new Random(7));
+        byte[] other =
+                sealer.sealWriteOnly(List.of(bid(anna, 50)), new Random(7)).bytes();
+        one.ciphertext(0).u().write(other, Entries.U_AT);
+        Element k = cluster.key().key();
+        assertThat(one.bidKey(MONDAY, 0, k)).isNotEqualTo(new Entries(other).bidKey(MONDAY, 0, k));
     }
 
     @Test

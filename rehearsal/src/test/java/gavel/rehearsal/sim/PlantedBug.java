@@ -306,12 +306,15 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "parts.heads().needless(state.id)",
                             "new Places(new gavel.wire.Bytes(new byte[] {-1, -1}))")
                     .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
-            bug("a key that does not cover its header", NO_MASK_SERVES_TWICE)
+            bug("a write-only r that is only random", NO_MASK_SERVES_TWICE)
                     .on(Scene.ROUGH_MARKET)
-                    .in("protocol.bid.BidKey", "sha.update(entry, at, Entries.BODY_AT);", ""),
+                    .in(
+                            "protocol.bid.KeySecrets",
+                            "Scalar.reduce(sha.digest(content.encode()))",
+                            "Scalar.reduce(fresh)"),
             bug("a proof's nonce that is only random", NO_MASK_SERVES_TWICE)
                     .on(Scene.ROUGH_MARKET)
-                    .in("crypto.tdh2.Tdh2", ".add(nonceOffset(secret, body))", ""),
+                    .in("crypto.tdh2.Tdh2", ".add(nonceOffset(secret, label))", ""),
             bug("a body that opens without its zeros", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.Content", "&& plaintext.w3() == 0", ""),

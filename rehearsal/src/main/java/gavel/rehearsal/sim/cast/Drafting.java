@@ -298,7 +298,7 @@ final class Drafting {
     private static void requireApart(List<Prepared> first, List<Prepared> second) {
         byte[] one = Prepared.signed(first).bytes();
         byte[] other = Prepared.signed(second).bytes();
-        for (int at : List.of(Entries.PROOF_AT - BidKey.SIZE, Entries.PROOF_AT + Element.SIZE)) {
+        for (int at : List.of(Entries.U_AT, Entries.PROOF_AT - BidKey.SIZE, Entries.PROOF_AT + Element.SIZE)) {
             NO_MASK_SERVES_TWICE.require(
                     !Arrays.equals(one, at, at + BidKey.SIZE, other, at, at + BidKey.SIZE),
                     () -> first + " and " + second + " have the same bytes at " + at);
