@@ -130,8 +130,9 @@ public final class Revealed {
     public IntFunction<byte[]> encoder() {
         PageEncoder rows = new PageEncoder(paging);
         return leaf -> {
-            if (bulletin(leaf).orElse(null) instanceof Page piece) {
-                return Wire.encode(new ProvedPage(piece, PerLot.SILENT, tree.path(leaf)));
+            Optional<Page> piece = bulletin(leaf);
+            if (piece.isPresent()) {
+                return Wire.encode(new ProvedPage(piece.get(), PerLot.SILENT, tree.path(leaf)));
             }
             OpenedPages run = runOf(leaf);
             ByteBuffer page = rows.encode(run.pages, leaf);
