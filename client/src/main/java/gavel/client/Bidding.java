@@ -150,7 +150,7 @@ public final class Bidding {
 
     /** The final word on each entry, Revealed or Excluded, given a verified result's summary. */
     public CompletableFuture<List<Fate>> fates(Summary trusted, Entries entries) {
-        return fates(new Revealed(client, trusted, Credential.NONE), entries);
+        return fates(new Revealed(client, trusted, new Credential.None()), entries);
     }
 
     /** The same for one account's entries, with its key, which a confidential auction asks for. */

@@ -36,7 +36,7 @@ public final class Client implements AutoCloseable {
         this.network = network;
         this.loop = loop;
         this.connections = connections;
-        this.reader = new Reader(this, Credential.NONE);
+        this.reader = new Reader(this, new Credential.None());
         this.clock = new ClusterClock(this);
     }
 

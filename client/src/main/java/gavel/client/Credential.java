@@ -8,8 +8,6 @@ import java.util.function.Function;
 
 /** What a reader shows when it asks for rows. Validators look at it only in a confidential auction. */
 sealed interface Credential {
-    Credential NONE = new None();
-
     record None() implements Credential {}
 
     /** Signs a fresh pass for each question. */

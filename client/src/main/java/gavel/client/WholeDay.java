@@ -36,7 +36,7 @@ public final class WholeDay {
         this.revealed = new Revealed(
                 client,
                 result.summary(),
-                listing.isConfidential() ? new Credential.Key(exchange.get()) : Credential.NONE);
+                listing.isConfidential() ? new Credential.Key(exchange.get()) : new Credential.None());
     }
 
     public Listing listing() {

@@ -246,7 +246,7 @@ public final class Node implements AutoCloseable {
             closers.push(new StoreSocket(
                     database,
                     () -> monitor.closesWithin(Monitor.NEAR_A_CLOSE),
-                    auction -> CompletableFuture.supplyAsync(() -> validator.mayUse(auction), core::execute),
+                    auction -> CompletableFuture.supplyAsync(() -> validator.mayUse(auction), core),
                     this::fail)::close);
         } catch (IOException e) {
             log.warn(

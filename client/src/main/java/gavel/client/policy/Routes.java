@@ -301,7 +301,7 @@ public final class Routes {
     /** Two handshakes may be with dead validators. Past that, each that is unanswered doubles the wait for the next. */
     private boolean mayDialOneMore(long nowNs) {
         Predicate<Route> isDialling = route -> route.isLinked() && !route.isOpen();
-        long waitNs = Math.min(handshakeNs() / 4 << count(isDialling), Deadline.LONG_NS);
+        long waitNs = Math.min((handshakeNs() / 4) << count(isDialling), Deadline.LONG_NS);
         return count(isDialling.and(route -> nowNs - route.heardNs() < waitNs)) == 0;
     }
 

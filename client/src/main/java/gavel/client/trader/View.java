@@ -225,7 +225,7 @@ final class View {
     /** Whether another sweep does this one's work, and has its receipt or is this folder's to send. */
     boolean hasSweepFor(Word sweep) {
         Comparator<Word> copiesLast = Comparator.<Word, Precedence>comparing(word -> word.precedence.date())
-                .thenComparing(word -> -age(word))
+                .thenComparingInt(word -> -age(word))
                 .thenComparing(word -> word.id.line());
         return listings.stream()
                 .flatMap(listing -> listing.lines().sweeps(sweep.id.lot()))

@@ -36,7 +36,7 @@ public final class RoundRobin<K, T> {
         return remove(false);
     }
 
-    /** @param keepsItsTurn whether that sender's next item, if it has one, comes next */
+    /** Takes the next item. If its sender {@code keepsItsTurn}, any further item of that sender's comes next. */
     public T remove(boolean keepsItsTurn) {
         Line<K, T> line = turns.remove();
         T item = line.items().remove();

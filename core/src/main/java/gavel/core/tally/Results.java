@@ -112,7 +112,8 @@ public final class Results {
         Map<Digest, SlotFate> proved = new HashMap<>();
         List<SlotFate> fates = new ArrayList<>();
         for (Digest slot : slots) {
-            if (!proved.containsKey(slot) && rows.find(slot).orElse(null) instanceof ProvedPage page) {
+            ProvedPage page = proved.containsKey(slot) ? null : rows.find(slot).orElse(null);
+            if (page != null) {
                 SlotFate beside = new SlotFate.Beside(fates.size());
                 page.page().slots().stream().filter(asked::contains).forEach(other -> proved.put(other, beside));
                 fates.add(new SlotFate.Included(

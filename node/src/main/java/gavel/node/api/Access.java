@@ -144,8 +144,9 @@ final class Access {
 
     private void withTerms(Request request, Consumer<Terms> step) {
         Digest auction = request.auction();
-        if (known.get(auction) instanceof Terms terms) {
-            step.accept(terms);
+        Terms remembered = known.get(auction);
+        if (remembered != null) {
+            step.accept(remembered);
             return;
         }
         Runnable fromLedger = () -> step.accept(backend.ledger()

@@ -172,7 +172,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                 .mapToObj(i -> Map.entry(
                         i * Entries.SIZE,
                         putMember(
-                                out,
+                                out.array(),
                                 i * Entries.SIZE,
                                 secrets.memberSecret(out.array(), i * Entries.SIZE, fresh),
                                 values.get(i).content())))
@@ -357,9 +357,10 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** A bid whose header has been written at this offset. */
     private record Unsealed(int at, int shard, Content content, Scalar r) {}
 
-    private BidKey putMember(ByteBuffer out, int at, Element secret, Content content) {
+    private BidKey putMember(byte[] bytes, int at, Element secret, Content content) {
+        ByteBuffer out = ByteBuffer.wrap(bytes);
         out.put(at + Entries.U_AT, KeySecrets.memberU(secret).bytes());
-        BidKey key = BidKey.derive(auction, out.array(), at, secret);
+        BidKey key = BidKey.derive(auction, bytes, at, secret);
         out.put(at + Entries.BODY_AT, key.mask(out.getInt(at + Entries.U_AT), content.encode()));
         return key;
     }

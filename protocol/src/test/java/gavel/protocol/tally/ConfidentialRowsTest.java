@@ -90,7 +90,7 @@ class ConfidentialRowsTest {
         assertThat(leaves)
                 .hasSize(Page.ROWS)
                 .doesNotHaveDuplicates()
-                .isSortedAccordingTo(Comparator.comparing(leaf -> Byte.toUnsignedInt(leaf.bytes()[0])));
+                .isSortedAccordingTo(Comparator.comparingInt(leaf -> Byte.toUnsignedInt(leaf.bytes()[0])));
     }
 
     @Test
