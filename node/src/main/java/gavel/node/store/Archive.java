@@ -145,8 +145,9 @@ public final class Archive {
 
     /** Part of an auction's rows would pass for all of them, so a move back that was cut short is undone. */
     void undoPartialReturn() {
-        database.get(RETURNING_KEY).ifPresent(auction -> {
-            List<Change> changes = deletions(Digest.fromBytes(auction));
+        database.get(RETURNING_KEY).map(Digest::fromBytes).ifPresent(auction -> {
+            // A running process may since have copied a cancelled auction from its peers.
+            List<Change> changes = holds(auction) ? deletions(auction) : new ArrayList<>();
             changes.add(new Database.Delete(RETURNING_KEY));
             database.write(changes, true);
         });

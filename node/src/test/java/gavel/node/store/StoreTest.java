@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.core.host.Archived;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
@@ -260,6 +261,25 @@ class StoreTest {
             Archive archive = new Archive(database, DataFolder.Owner.of(cluster, SELF));
             assertThatThrownBy(() -> archive.write(Digest.ZERO, "monday", Path.of("/dev/full")))
                     .hasMessageStartingWith("cannot write /dev/full: ");
+        }
+    }
+
+    /** A running process may copy a cancelled auction from its peers after such a command has failed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMoveBackThatWasCutShortIsUndoneUnlessTheAuctionHasComeBackSince(boolean isBack) {
+        byte[] key = new Table<>("batch", byte[].class).key(Digest.ZERO);
+        try (Database database = data.open(cluster, SELF)) {
+            Archive archive = new Archive(database, DataFolder.Owner.of(cluster, SELF));
+            database.write(List.of(new Database.Put(Archived.TABLE.key(Digest.ZERO), new byte[1])), false);
+            assertThatThrownBy(() -> archive.moveIn(data.store(cluster).resolve("gone.zip"), Digest.ZERO)).hasMessageContaining("gone.zip");
+            database.write(List.of(new Database.Put(key, new byte[1])), true);
+            if (isBack) {
+                database.write(List.of(new Database.Delete(Archived.TABLE.key(Digest.ZERO))), true);
+            }
+        }
+        try (Database database = data.open(cluster, SELF)) {
+            assertThat(database.get(key).isPresent()).isEqualTo(isBack);
         }
     }
 
