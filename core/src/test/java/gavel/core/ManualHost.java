@@ -10,7 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,7 +20,6 @@ public final class ManualHost extends VirtualHost {
     public final List<Sent> sent = new ArrayList<>();
     public final Map<Busy, Integer> busy = new EnumMap<>(Busy.class);
     public boolean diskStalled;
-    public long bytesScanned;
 
     /** Other jobs never end, as behind a long backlog. */
     public boolean onlyUrgentWork;
@@ -98,11 +96,6 @@ public final class ManualHost extends VirtualHost {
         if (priority == Priority.URGENT || !onlyUrgentWork) {
             after(Duration.ZERO, () -> then.accept(job.get()));
         }
-    }
-
-    @Override
-    public void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-        super.scan(prefix, visitor.andThen((_, value) -> bytesScanned += value.length));
     }
 
     @Override

@@ -8,9 +8,11 @@ import static gavel.core.bidding.Batches.first;
 import static gavel.core.bidding.Batches.forged;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
 import gavel.core.message.LaneMessage;
+import gavel.core.receipt.ClientRequest;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import java.time.Duration;
@@ -87,6 +89,29 @@ class OverloadTest {
         }
         assertThat(bench.host.take(LaneMessage.Passed.class)).isEmpty();
         assertThat(reply.words()).isEmpty();
+    }
+
+    @Test
+    void aQueueThatGetsNoTickSendsItsClientsElsewhere() {
+        EntryQueue queue = new EntryQueue(
+                bench.self, AUCTION, new Suspects(bench.host), new Abreast(bench.self, AUCTION), () -> {});
+        Reply reply = new Reply();
+        queue.add(
+                new Arrival(
+                        bid,
+                        bid.leaf(0),
+                        Batches.slot(bid),
+                        new Suspects.Source(1, 0),
+                        new ClientRequest(1, 1, reply.answers::add).seat(0),
+                        bench.host.monotonicNs(),
+                        false),
+                false);
+        bench.run(1_950);
+        queue.expireWithoutTicks();
+        assertThat(reply.words()).isEmpty();
+        bench.run(100);
+        queue.expireWithoutTicks();
+        assertThat(reply.words()).containsExactly("busy");
     }
 
     @Test

@@ -85,6 +85,12 @@ class TimelyReceiptsTest {
 
         assertThat(replies.subList(0, 5)).allMatch(reply -> reply.words().equals(List.of("receipt")));
         assertThat(bench.ownEntries().count()).isLessThan(replies.size());
+        assertThat(bench.ownBatches().stream()
+                        .map(batch -> batch.header().count())
+                        .filter(count -> count > 0)
+                        .limit(20))
+                .as("one of the first 20 bids waited for a later one")
+                .anyMatch(count -> count > 1);
     }
 
     /** @param delayMs by the batch's index, how long the peers take beyond those 200 ms */

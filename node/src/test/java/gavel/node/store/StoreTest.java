@@ -272,7 +272,8 @@ class StoreTest {
         try (Database database = data.open(cluster, SELF)) {
             Archive archive = new Archive(database, DataFolder.Owner.of(cluster, SELF));
             database.write(List.of(new Database.Put(Archived.TABLE.key(Digest.ZERO), new byte[1])), false);
-            assertThatThrownBy(() -> archive.moveIn(data.store(cluster).resolve("gone.zip"), Digest.ZERO)).hasMessageContaining("gone.zip");
+            assertThatThrownBy(() -> archive.moveIn(data.store(cluster).resolve("gone.zip"), Digest.ZERO))
+                    .hasMessageContaining("gone.zip");
             database.write(List.of(new Database.Put(key, new byte[1])), true);
             if (isBack) {
                 database.write(List.of(new Database.Delete(Archived.TABLE.key(Digest.ZERO))), true);
