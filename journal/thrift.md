@@ -78,6 +78,23 @@ A riding question and its answer wait a tick between them, so `Thrift` allows th
 - **Fewer handshakes.** A client's five connections are what serves it when seven validators vanish. Spares that proved no account would save about 30 ms a second, but a copy
   would then go by the strangers' thread. Only session tickets and a repeated lookup of the thread's clock were removed, which were 4 of the 67.
 
+## With seven validators gone
+
+In the 3 s after seven fell silent, a survivor spent 5.4 s: 1.0 in the compilers, and 1.0 on the bids' thread, half of it in writes. Two changes followed, and neither has been timed.
+While receipts take over 200 ms, a request's three notices share a packet. And the compilers' threads all begin with the process, since a second one had begun after the warm-up lowered their priority.
+
+The compilers are busy because the failure takes branches for the first time, and the JVM throws that code away. These are small days on four warm validators, on five busy cores,
+with one silent from 3 s before the close. Semicolons part the three pairs of runs, of which the last two had no links. The rush waits ranged from 455 to 2,771 ms, and show nothing.
+
+| | methods thrown away in those seconds | CPU per bid, µs |
+| --- | --- | --- |
+| as it is | 68 and 107; 84; 131 | 1,433 and 1,445; 1,011; 1,001 |
+| with failures and copies in the warm-up (a05f0b41) | 67 | 1,391 |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 18; 15; 12 | 1,295; 953; 829 |
+
+The flags won each pair, but [cost 8% on a larger day](jvm.md#the-compiler), where compiling counts for less. They stay off until a whole day on separate machines has decided it.
+Accepting peers' handshakes on the bulk thread would have moved 20 ms a second off the ticks' thread, but logged errors at a shutdown, and was not committed.
+
 ## Wrong guesses
 
 - I expected the kernel to be over half of a validator's time, because it is on the whole machine. Most of that is the tunnels' own process.
