@@ -38,6 +38,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Bars](bars.md) | a suspension or a revocation reaches open auctions |
 | [Names and repeats](names-and-repeats.md) | a command's words name one listing |
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |
+| [The finer rules](finer-rules.md) | what the manual leaves out of the protocol and the store, with the reasons |
 | [The exchange's orders](exchange-orders.md) | reads reflect confirmed orders, and validators hold a cancellation without a quorum |
 | [The tally](tally.md) | pages are hashed before the amounts, and rows are stored after the result |
 | [Refilling](refill.md) | a new disk opens each settled auction again |

@@ -1,6 +1,6 @@
 /**
  * The control log: agreement in the first shard, and following it everywhere. Start at {@link
- * gavel.core.log.ControlLog}. docs/control-log.md has the protocol.
+ * gavel.core.log.ControlLog}. docs/architecture.md has the protocol.
  *
  * <ul>
  *   <li>Commands reach the leader through {@code OrderDesk}, {@code Pool} and {@code Offers}.
