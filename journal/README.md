@@ -96,6 +96,7 @@ Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, 
 | [Checking in slices](checking-in-slices.md) | each load host checks its own accounts |
 | [One machine](one-machine.md) | what limits 21 validators on 32 cores |
 | [The simulator](simulator.md) | real cryptography, judged from outside, and tested with planted bugs |
+| [The tests' methods](test-methods.md) | what a simulated day and a rehearsal do and check, exactly |
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |

@@ -153,7 +153,7 @@ A returning process asks about one auction at a time. If liars have swollen an a
 Refilling (`core.refill`) runs in the background. The process fetches the batches that it has taken over, from the top of each
 lane down by hash. It also fetches the log's history, and opens each missing settled auction again, so it trusts no peer. It opens
 one at a time, and beside open auctions one owner's lanes at a time. A process that a settlement overtook does the same. Only the
-listing and the result are copied of an auction that is [left to the archives](../docs/administrator.md#when-something-fails).
+listing and the result are copied of an auction that is [left to the archives](../docs/storage.md#archives).
 
 Two kinds of batch have no cut to go by. One that a peer remembers only as promised is owed until it comes, or until q-1 peers that know the
 new boot lack it. Of a cancelled auction, the process copies all that lies under the highest certificates of q-1 peers.
@@ -184,3 +184,38 @@ The Java client speaks [frames](../docs/wire-format.md#frames), and browsers and
 Bids go ahead of reads. Every queue but [the lane's](../docs/architecture.md#an-overload) serves its senders in rotation, and a full queue refuses only those that have more than an equal
 part waiting. Shares, rows and exports are read by threads of their own, at low priority, and around a close strangers get
 only a small part of those.
+
+## The store
+
+A kill can leave a file's draft, `.gavel….tmp`, which the repeat of the command deletes. After damage to an outbox, `bid again` needs `--allow unread`.
+
+A data folder's *genesis* marks it as new, and so as having lost nothing. The ceremony gives one to shard 0 as it makes the key. Any other
+genesis may be of a lost disk, so it counts only once all the shard's other processes have said that none has ever started. An empty
+file `keys/begun-…` records that a shard has had one, and it gets no second. Nor does a store that has run, or is damaged.
+
+If an earlier ceremony for an epoch has taken the name `epoch-N`, the store is `epoch-N-ID`. Values of 2 KiB or more go to blob files, which compaction does not rewrite.
+
+For each lane a process stores the batches, and only those certificates that its votes and acks still rest on. It stores no acks.
+It also stores how far it has found each lane's signatures good, so that a restart does not check them again. The headers of older batches are
+stored a second time, 32 together. A start reads those and each lane's last batches, and the process then votes. Workers read the other entries afterwards,
+to count the deposits and to rebuild the tables of the opening and the tally.
+
+The core queues its writes, and one thread commits all that are waiting with one sync, up to 4 MiB at a time. The queue holds at
+most a sixteenth of the heap (16 to 128 MiB); past that, the core waits for the disk.
+
+The log's writes and RocksDB's tables go past the page cache where the file system allows. Each commit stores the place of the next along with its keys, and a start replays from the place that the tables name.
+`writes.synced` counts the synced commits, and a start that finds fewer logs an error. After a power cut that count may be about 30 s stale. A `MANIFEST` that has lost more of its end than the log can replace
+is treated as an old disk, and a blob file that was left unfinished is deleted at the next start. An idle process syncs a write every 2 s, to notice a hung disk.
+
+`archive` moves what is still wanted of the segments into RocksDB, and deletes each before it copies the next. It takes a settled auction only if the store has all of it, and the file then replaces an earlier one of the same auction and owner.
+A cancelled auction's new file also has all that the earlier one had. Until the search for version 1's holes has ended, `archive` reads an auction through first. `unarchive` always does, and a hole that it finds is filled after the next start.
+
+A running process lends its store to these commands through `socket` in the store's folder, so it needs no right to the archives itself.
+It refuses them if its disk could fill up.
+
+In an auction that an earlier release left open, validators propose nothing and vote for nothing, so a liar cannot add an entry. A process says `not_ready` there until it holds all that a quorum could have voted for.
+In the same way no honest process votes for a batch with a retired form, so `outdated_entry` is final even against liars.
+
+A new disk does not later copy a settled auction that it has left to the archives. It keeps asking for a cancelled one, and copies it once 13 peers can give it. With fewer than 7 archives and too few peers up, it waits and is not ready.
+After an upgrade from 2.0.0 or earlier, each process copies what any peer has of the auctions that were cancelled before.
+A peer that comes up later makes it unready until that is done, or for 30 s for each such auction if the peer does not answer.
