@@ -82,7 +82,7 @@ public enum Timer {
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
     /**
-     * The least wait for its oldest receipt after which a lane refuses entries as {@code busy}. With 1,024 entries out
+     * The least wait for its oldest receipt after which a lane leaves new entries in its queue. With 1,024 entries out
      * it waits no longer.
      */
     STALL(ofMillis(600)),
