@@ -160,3 +160,50 @@ Fourteen survivors get no help from a validator's refusal if all are slow: an un
 - A bid could wait for ever when its other connections had answered with no receipt and the last was silent.
 - Once two validators had said that bidding was closed, a receipt from the first was dropped.
 - If the first then refused too, the bid was still left in doubt until 3 s after the close. A test found that one, on a busy machine.
+
+## The timings in 4.0.0
+
+Entries sent together go in requests of up to 256, and a burst spreads over the validators, with 1,024 on each before it dials
+another. Smaller calls share a request, and those leave at least 10 ms apart. A request is answered whole, so a call with 16
+entries or more gets requests of its own. Every retry has the same bytes.
+
+A client has at most 2,048 entries for each validator on their way in such requests. The rest wait at the client, the oldest first. Accounts, auctions and an account's changes
+take turns there, and a request that has found the validators busy goes to the back.
+
+From ten minutes before the close of an auction that it bids in, a client gradually opens five connections, or n - q + 1 if that is fewer.
+Those serve a bid and its four copies, and it dials others if they fail. It pings those that have been idle for 45 s, so that a NAT keeps them, and replaces those that do
+not answer. So make your `Bidding` or `Bids` early, and keep it.
+
+A validator sends a *notice* as soon as it has the request. If the entries still lack their receipts, it sends
+further notices after 80 and 130 ms, or at once if receipts take over 200 ms. They say that the wait is the whole cluster's. At a 20 ms round trip, the first notice is
+late after about 50 ms and a receipt after about 145. Further notices put that off, to 290 ms at most. All these times grow with the round
+trip, with the entries ahead on the connection, and for 5 s after a slow answer. A copy can take room, so a request of 16 entries or more
+waits a second longer until 30 s before the close, and then ever less, down to nothing at 10 s.
+
+| when | the client |
+| --- | --- |
+| it first sends a bid | asks the validator to refuse at once if it is half as slow again as this client's last receipts, and then goes elsewhere |
+| a notice is late | pings its other connections, and sends one copy to the first validator that answers. It takes the first receipt from either |
+| no connection answers | dials one validator at a time, since a NAT may have forgotten its connections. A new bid also goes on a silent one, in case that is only far behind |
+| a receipt is late | sends two copies, and at 290 ms up to four more. Later waits double up to 1 s, and the copies stop once n - q + 1 validators have one |
+| a receipt is late in spite of further notices | sends four copies, which a validator that is itself slow refuses before any work is done |
+| a validator was slow, late or busy | prefers others for 10 s |
+| a connection fails, a reply does not verify, or a validator is not ready or has no quorum | goes elsewhere at once, and for 10 s would rather dial than use that validator |
+| a validator does not know the auction | goes elsewhere, and for 2 s does not count that as a refusal: the listing may be on its way |
+| a validator is busy | goes elsewhere at once. When all its connections have been busy, it waits for the hint, twice as long each time up to 1 s, and checks its own signatures and proofs. If they said so promptly, it first dials others, until n - q + 1 have been busy |
+| a bid has waited 430 ms, or six validators have turned it away | takes it for an outage. Each of its bids then asks one validator at a time, and one try in four may be to a new one. The wait between tries is about as long as the outage so far, from 430 ms to 2 s, and shortens as the close nears, so that one try comes about 300 ms before it. Of the bids that validators hold, only the oldest asks, and any that a later one has overtaken. A quick receipt ends this |
+| it sends anything in an outage, or any of its bids gets a receipt | sends the bids that wait too, the oldest first and about 64 to a request. If more than 64 wait, it does so at most every 100 ms |
+| bidding has closed, and a validator holds the bid | asks one more every half second. Each answers once the cut is in the log, with the receipt or `closed` |
+| the close is 3 s past, or 9 s while a validator holds the bid, and too few have answered | gives `Fate.Unknown` |
+
+A reader that waits for a result keeps one poll open. From 12 s after the close, each poll that brings nothing adds another, up to n - q + 1,
+so validators that say "not yet" falsely cannot hold it past the 30 s. If it has not read the auction while that was open, it counts from its own start.
+
+A `Trader`'s request waits 1 s for its first read, or 250 ms in the last 10 s before the close, and then goes by the folder. A new bid does so only once
+the program has read a quorum. Such an entry [overrides only what the folder has seen](../docs/trader.md#in-an-outage), and is sealed again with
+its true date once a read allows that, so it costs two entries. The call does this by itself if a read succeeds in time. Otherwise the row is
+`UNCONFIRMED`, and `resend` finishes it. So does the library in the last 10 s before the close, while the client is open.
+
+The TypeScript client is simpler. A validator that fails is passed over at once. If one is silent
+for twice as long as receipts have taken lately (0.12 to 1 s), two more get a copy, and then more, up to 8 of 21 at a time.
+While a validator says that it holds the bid, only a much quicker one takes a copy, so in an overload the bid waits for its turn in one queue.
