@@ -4,7 +4,7 @@ Each entry gives a decision, the options that lost, and the figures of the time.
 [performance](../docs/performance.md). A design that was built and dropped names its commit, or says that it has none. Where an
 entry names only the commit that made a change, its parent has the design that lost.
 
-Each file `bug-*.md` is one bug of 2.0.0 or later: who found it, how it showed, its cause, the fix or why there is none, and its test.
+Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it showed, its cause, the fix or why there is none, and its test.
 
 | entry | decision |
 | --- | --- |

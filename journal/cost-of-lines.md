@@ -109,7 +109,7 @@ Only days 3 and 4 differ in the reads alone. There, reading commands made the me
 CPU per bid was lower on day 4, so that figure does not show their cost. With reading programs it was 6% and 13% above day 3's, on other seeds.
 A trader's real wait is longer than these tables' wait for a bid, because the rehearsal sends a bid on time and a trader first waits for the read.
 
-The cause was [traced later](bug-reads-cost-bids.md). The load shares the validators' 32 cores, so these runs cannot tell the cost of answering reads from the cost of making them.
+The cause was [traced later](bugs/reads-cost-bids.md). The load shares the validators' 32 cores, so these runs cannot tell the cost of answering reads from the cost of making them.
 Day 4 may also have run out of files: 4,000 commands can ask for 84,000 connections, and a process could open 20,000 files. Nothing checked whether it did.
 
 Day 3 also weakens the comparison with 3.0.0 above. It is a standard day with lines that missed 5,801 bids on a fairly quiet host,

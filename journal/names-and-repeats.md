@@ -1,7 +1,7 @@
 # A command's words name one listing
 
 **The problem.** A repeated `postpone` must not cancel the auction that its first attempt listed. 3.0.0 guessed which listing was meant from reasons, lots and notes
-beside the file of lots. [Several fixes](bug-postpone-repeat.md) later one case stayed open: from a folder without the notes, a repeat was the very command
+beside the file of lots. [Several fixes](bugs/postpone-repeat.md) later one case stayed open: from a folder without the notes, a repeat was the very command
 that postpones a second time.
 
 **The fix.** Without `--id`, the command means the name's only listing, and is refused once there are two. No history or folder changes what it means.
@@ -28,14 +28,14 @@ A second cluster needs nobody: `list` reads the names from the log and gives the
 
 ## Orders with only a date
 
-They were accepted for 2.0.0's commands, and one from a fast clock [could outlive its repeat](bug-cancellation-goes-by-its-clock.md). They now enter no new block, and a stored one is dropped at the start.
+They were accepted for 2.0.0's commands, and one from a fast clock [could outlive its repeat](bugs/cancellation-goes-by-its-clock.md). They now enter no new block, and a stored one is dropped at the start.
 The comparison of dates stays in the ledger, for 3.0.0's logs. `Exchange.drop` existed only to date a drop below such orders, and is gone.
 
 The old forms of orders could not move to the `legacy` package. They implement sealed interfaces, and without Java modules those allow only members in their own package.
 
 ## What no design ends
 
-Two [limits of a cancellation](bug-cancellation-limits.md) were weighed again. Both come from one fact: 14 validators that have not heard of a cancellation cannot tell it from none.
+Two [limits of a cancellation](bugs/cancellation-limits.md) were weighed again. Both come from one fact: 14 validators that have not heard of a cancellation cannot tell it from none.
 Only a word from the exchange after each close would let them, and then the exchange could withhold any result. They are limits of the promises, and keep their tests.
 
 ## What the testers' scripts needed

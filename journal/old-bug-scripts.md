@@ -34,8 +34,8 @@ The builds were 5d248a21 (A), 85f6f4f2 (B) and 79bea10d (C). Later commits were 
 | `desk-file-refused-while-script-runs` | B: 2. Adapted: 0 | not run | the desk's routes changed. The copy has **new checks**: 99 of 100 prices go at the first try, and the last can be overridden |
 | `client-resend-leaves-void-withdrawal` | B: 2. C: 2. Adapted, C: 0 | 0 | B falsely said that a later instruction had won. C says that an earlier one may, and the set-up now accepts those words. As in 3.0.0, the withdrawal does not count |
 | `trader-again-undoes-changes-made-in-outage` | with `--allow unread`, B: 0. C: 2. Adapted again, C: 0 | 0 | `bid again` now exits with 1 when it carries an undated change. The results are what the trader meant |
-| `log-many-lots-fill-heap` | A: 2, 2. With three auctions, C: 0 | 2 | [lots take room](bug-changes-and-lots-fill-heap.md): 161,289 and 166,843 receipts, against 161,351. My first guess, that lines had filled the heap, was wrong |
-| `operator-known-bugs` | A: 0 for 22 and 34, and 1 for 21 | 1 for 21 | 21 [replaces too many disks](bug-too-many-disks-replaced.md) |
+| `log-many-lots-fill-heap` | A: 2, 2. With three auctions, C: 0 | 2 | [lots take room](bugs/changes-and-lots-fill-heap.md): 161,289 and 166,843 receipts, against 161,351. My first guess, that lines had filled the heap, was wrong |
+| `operator-known-bugs` | A: 0 for 22 and 34, and 1 for 21 | 1 for 21 | 21 [replaces too many disks](bugs/too-many-disks-replaced.md) |
 | `soak-receipt-lookup-pending-after-crash` | A: 2, 2. C: 2, 2, 2 | 2 | "no quick receipt came" in a later attempt. Every attempt that got as far as the crash had its receipt again |
 | `stress-known-8-no-drain-after-outage` | A: 1. C: 1, 0, 0, 0 | 0, 0, 0, 1 | it needs overload, and is still open. The last three of each alternated on the same cores |
 

@@ -4,7 +4,7 @@
 
 A validator past its capacity answered `busy`. The bid then lost its place, paused for up to a second, and came back to be read again, while fresh ones went at once.
 At three times the capacity, bids that were 10 s old missed the close, and others that were sent 8 s later counted.
-Holding entries in place of refusing them [had been tried](bug-newcomer-starves.md#an-overload-was-not-fair), and was not enough by itself.
+Holding entries in place of refusing them [had been tried](bugs/newcomer-starves.md#an-overload-was-not-fair), and was not enough by itself.
 
 ## How it was measured
 

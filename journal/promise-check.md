@@ -473,7 +473,7 @@ Independent model testers wrote the scripts and checkers. 95a14b6b is the last c
 | five more that need many cores | 94c6a9ab | all pass. The one for old bids in an overload fails on fewer cores, which is a known issue |
 | 5,371 new simulated days | b076bcb1 | every invariant held |
 
-Two of the 76 are copies with an adapted set-up: [many lots](bug-changes-and-lots-fill-heap.md) and [a receipt after a crash](bug-receipt-lookup-after-crash.md).
+Two of the 76 are copies with an adapted set-up: [many lots](bugs/changes-and-lots-fill-heap.md) and [a receipt after a crash](bugs/receipt-lookup-after-crash.md).
 
 The client that was written from 2.0.0's wire format alone fails its seven fault scenarios. It sends a second change with no revision, which is now refused, and its model has the old rule for deposits.
 With one run at a time, every complaint was traced to those two, but for one missed bid that was sent 2.5 s before the close.

@@ -37,4 +37,4 @@ chunks again has to stay. A liar who did that much work would win the same five 
 
 The simulator can no longer reach the code that combines chunks again, so only `BlindsTest` covers that. `SecrecyTest` tries every
 element that it has heard against every sealed blind, and ran past its five minutes with 16 times as many of each. It then tried
-only the first copies, [until that was mended](bug-secrecy-test-tried-first-copies.md). The simulator's eavesdropper watches all of them.
+only the first copies, [until that was mended](bugs/secrecy-test-tried-first-copies.md). The simulator's eavesdropper watches all of them.

@@ -22,7 +22,7 @@ The Java client avoided both by refusing a change until the one before had a rec
 
 A listing has at most 50,000 lots and voters refuse any other position, so those two bytes are zero in every stored entry.
 The slot hashes them, and the signature covers the slot. An entry with a revision has version 2, so that bytes which 1.2.0
-refused as an unknown lot do not gain a meaning. The price is a limit on the changes to one bid. The count later gained [a floor that follows the clock](bug-held-change-overrides-later.md).
+refused as an unknown lot do not gain a meaning. The price is a limit on the changes to one bid. The count later gained [a floor that follows the clock](bugs/held-change-overrides-later.md).
 
 Equal revisions go by rank, which is the old rule, so stored auctions audit as before. That includes the case on which the old
 rules 3 and 4 disagreed: a withdrawal of a bid that never arrived still makes a later replacement of the same revision void.
@@ -32,5 +32,5 @@ whether it arrived before or after the change that overrides it. `RulesTest` tri
 
 ## What it does not mend
 
-A client of 1.2.0 seals no revisions, so its changes follow the old rule, and validators [take only one to each slot](bug-old-client-pays-lowered-price.md). Rows do not show the revision, because the result's
+A client of 1.2.0 seals no revisions, so its changes follow the old rule, and validators [take only one to each slot](bugs/old-client-pays-lowered-price.md). Rows do not show the revision, because the result's
 hashes cover their format. The audit reads it from the entries.

@@ -228,7 +228,7 @@ After both fixes, 3,865 days passed, and so did 1,500 chosen for being 2 of 3 or
 92,206 days ran, and four fail `receipts-come-in-time`: seeds 10068084 and 10260357 (quiet peers taken for a cut-off), and 10182342 and 10268205
 (split acks asked for again too late). e23403df fixed all four, and 7,711 further days passed on it. It then broke `ShardCostsTest`, through
 blocks that are fetched while their push is on the way (fixed by ca5da4ba and def4d9a1), and `sixThatRefuseFalselyCannotKeepTheBidsOfAnOutage` failed, which was not diagnosed.
-All three commits were reverted, and came back in 3.0.0 once [that was understood](bug-false-refusals-use-up-an-outage.md).
+All three commits were reverted, and came back in 3.0.0 once [that was understood](bugs/false-refusals-use-up-an-outage.md).
 
 ## Scripted days for the planted bugs
 

@@ -58,7 +58,7 @@ A log that has lost its synced end looks like one that a crash tore. Telling the
 the count of synced records goes to a mapped file after each sync, which takes no system call. It can only be too low, so a power
 cut raises no false alarm. Safety does not rest on it, because every start assumes that the disk may be old.
 
-A hole that is already in a store of version 1 was not found when it was converted. [It now is](bug-holes-in-old-stores.md).
+A hole that is already in a store of version 1 was not found when it was converted. [It now is](bugs/holes-in-old-stores.md).
 
 ## What was checked
 
