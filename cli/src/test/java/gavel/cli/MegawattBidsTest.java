@@ -3,6 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
+import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
@@ -13,9 +14,12 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Sealer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -198,6 +202,22 @@ class MegawattBidsTest {
         assertThat(gives(2, "bid replace gone 7 --quantity 1").err()).contains("was withdrawn");
         assertThat(gives(0, "bid list --csv").out()).contains("gone,withdrawn", first);
         assertThat(winnings()).contains("quarter").doesNotContain("hour");
+    }
+
+    @Test
+    void aCommandThatSkipsEarlierBooksKnowsThatOneEndedAPlainBid() {
+        list("limit");
+        Client client = venue.client();
+        AuctionInfo day = Futures.await(client.reader().auction("day"));
+        int shard = client.cluster().shardOf("desk");
+        Bidding bidding = client.bidding(day.id(), day.closeNs(), shard);
+        Sealer.Bidder bidder = new Sealer.Bidder(AccountFolder.open(desk).keys().getFirst(), shard);
+        Sealer.Draft plain = new Sealer.Draft(bidder, 2, new Money(20_000), Money.ZERO, Optional.empty());
+        var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom())).getFirst());
+        gives(0, "bid set " + venue.file("lot,amount,quantity\n" + "hour,0.01,1\n".repeat(1_000)));
+        gives(0, "bid set " + venue.file("lot,amount,quantity\nhour,0.01,1\n"));
+        gives(0, "bid place whole 50");
+        assertThat(winnings()).contains("50.00").doesNotContain("200.00");
     }
 
     private void list(String collateral) {

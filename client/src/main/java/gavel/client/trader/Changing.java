@@ -200,8 +200,9 @@ final class Changing {
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
         boolean wasRenewed = name.which().equals(name.lot());
+        boolean onAnyLine = name.line().isEmpty() && (name.which().isEmpty() || name.which().equals(reference));
         Reach reach = namesBid && !isUnseen
-                ? Reach.ITS_BID
+                ? (onAnyLine ? Reach.ITS_REFERENCE : Reach.ITS_BID)
                 : name.line().isEmpty() || wasRenewed ? Reach.ITS_LOT : Reach.ITS_LINE;
         planner.say(line, Optional.empty(), Money.ZERO, mark, reference, reach, 0);
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());

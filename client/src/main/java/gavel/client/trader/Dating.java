@@ -26,7 +26,7 @@ final class Dating {
     }
 
     /** How many of a lot's lines have ever had some words, and the words of those that have a bid now, by their mark. */
-    private record Census(Map<Said, Long> ever, Map<Long, List<Said>> wanted) {}
+    private record Census(Map<Said, Long> ever, Map<Long, List<Word>> wanted) {}
 
     private final View view;
     private final Timing timing;
@@ -67,7 +67,7 @@ final class Dating {
     private static boolean reaches(LineView line, Word word, Word unseen) {
         return switch (word.origin().unread().orElseThrow().reach()) {
             case NOTHING -> unseen.sweeps() || unseen.mark == Word.GUARD;
-            case ITS_BID -> !unseen.isWithdrawal() && line.continues(word, unseen);
+            case ITS_BID, ITS_REFERENCE -> !unseen.isWithdrawal() && line.continues(word, unseen);
             case ITS_LINE, ITS_LOT -> true;
         };
     }
@@ -83,9 +83,40 @@ final class Dating {
         return isOpen(view, word) && (dateNs == 0 ? word.isHeldBack() : isLatest(view, word, Revision.at(dateNs)));
     }
 
-    /** What takes the word's place, if anything does. */
-    Optional<Draft> follow(Word word) {
-        if (!isOpen(view, word) || !timing.read()) {
+    /** What is to be sealed for the word now. */
+    List<Draft> follow(Word word) {
+        return timing.read() && word.isUntimed()
+                ? Stream.concat(inPlaceOf(word).stream(), onOtherLines(word)).toList()
+                : List.of();
+    }
+
+    /** A withdrawal by reference had to guess its line. Another machine's earlier bid with that reference may be on any. */
+    private Stream<Draft> onOtherLines(Word word) {
+        if (word.origin().unread().orElseThrow().reach() != Origin.Reach.ITS_REFERENCE
+                || dateNs(word) == 0
+                || !view.takesChanges()
+                || view.isVoid(word)) {
+            return Stream.empty();
+        }
+        Revision date = Revision.at(dateNs(word));
+        Set<Long> marks = view.marks(word.id.lot(), word.reference);
+        Census census = lots.computeIfAbsent(word.id.lot(), this::census);
+        return marks.stream()
+                .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
+                .filter(bid -> !bid.id.equals(word.id) && !bid.isOwn() && bid.precedence.revision() < date.value())
+                .map(bid -> new Draft(
+                        bid.id, date, bid.mark, Optional.empty(), Money.ZERO, word.reference, word.origin().dated(), Scope.LINE));
+    }
+
+    /** It is 0 if unknown. The request itself counts back from its read, and so needs no earlier one. */
+    private long dateNs(Word word) {
+        return timing.timed() && !timing.mayHaveSlept() && timing.given().equals(word.origin().given())
+                ? timing.dateNs()
+                : word.origin().unread().orElseThrow().dateNs();
+    }
+
+    private Optional<Draft> inPlaceOf(Word word) {
+        if (!isOpen(view, word)) {
             return Optional.empty();
         }
         Origin origin = word.origin();
@@ -102,10 +133,7 @@ final class Dating {
                     origin.dated(),
                     Scope.LINE));
         }
-        // The request itself counts back from its read, and so needs no earlier one.
-        long dateNs = timing.timed() && !timing.mayHaveSlept() && timing.given().equals(origin.given())
-                ? timing.dateNs()
-                : unread.dateNs();
+        long dateNs = dateNs(word);
         if (dateNs == 0) {
             Origin released = new Origin(origin.given(), Optional.of(new Unread(0, unread.reach(), 0)));
             return Optional.of(again(word, next, released, word.scope())).filter(_ -> word.isHeldBack());
@@ -129,7 +157,7 @@ final class Dating {
         boolean sharesReference = word.mark != Entries.NO_MARK
                 && marks.stream()
                         .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
-                        .anyMatch(other -> !other.amount().equals(word.amount));
+                        .anyMatch(other -> !other.amount.equals(word.amount));
         long lines = marks.stream()
                 .mapToLong(mark -> census.ever().getOrDefault(new Said(placed.amount, mark), 0L))
                 .sum();
@@ -143,8 +171,8 @@ final class Dating {
                         .collect(Collectors.groupingBy(said -> said, Collectors.counting())),
                 view.on(lot).stream()
                         .filter(LineView::isWanted)
-                        .flatMap(line -> line.top().map(Said::new).stream())
-                        .collect(Collectors.groupingBy(Said::mark)));
+                        .flatMap(line -> line.top().stream())
+                        .collect(Collectors.groupingBy(bid -> bid.mark)));
     }
 
     private Draft again(Word word, Revision revision, Origin origin, Scope scope) {

@@ -164,6 +164,7 @@ final class LineView {
     boolean awaits(Word word) {
         if (!word.isOwn()
                 || word.isProven()
+                || view.isVoid(word)
                 || (word.sweeps() ? view.hasSweepFor(word) : !top().equals(Optional.of(word)))) {
             return false;
         }

@@ -22,7 +22,9 @@ public record Origin(Moment given, Optional<Unread> unread) {
         /** A withdrawal that names a line overrides all. */
         ITS_LINE,
         /** One that names only a lot also sweeps its other lines. */
-        ITS_LOT
+        ITS_LOT,
+        /** As {@link #ITS_BID}, and also a bid with its reference on another line of its lot. */
+        ITS_REFERENCE
     }
 
     /**

@@ -204,7 +204,7 @@ final class Planner {
         }
         long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
         // A bid that lacks its date may yet rise above a sweep, and its change must then rise with it.
-        return reach == Reach.ITS_BID
+        return reach != Reach.NOTHING
                         && line.top().filter(Word::isUntimed).isEmpty()
                         && timing.timed()
                         && !timing.mayHaveSlept()

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the trader meant stands, though its machine could not read what came before. */
 class RemaindersTest {
@@ -198,5 +199,47 @@ class RemaindersTest {
         main.send(place(wish("north", 190, "b")), Slip.Kind.FURTHER);
         main.send(byReference);
         assertThat(auction.standing()).containsExactly("north 190");
+    }
+
+    @Test
+    void aStoredWithdrawalOfALotThatWasDroppedHoldsUpNoOtherChange() {
+        main.send(place(wish("north", 100, ""), wish("south", 390, "")));
+        main.send(Way.OUTAGE, withdraw("north"));
+        main.send(Way.OUTAGE, replace("south", 50));
+        auction.postpone(500, "south");
+        other.send(PaperAuction.again());
+        main.resend();
+        assertThat(auction.standing()).containsExactly("south 50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unused", "withdrawn", "withdrawn unseen", "taken", "postponed"})
+    void aStoredWithdrawalFindsItsReferenceOnAnotherLine(String firstLine) {
+        Request byReference = new Request.Withdraw(List.of(BidName.of("north", "a")));
+        main.list();
+        if (firstLine.startsWith("withdrawn")) {
+            main.send(place(wish("north", 100, "a")));
+            (firstLine.endsWith("unseen") ? other : main).send(byReference);
+        }
+        other.send(place(
+                wish("north", 390, "a").onLine("2"), wish("north", 50, "b").onLine(firstLine.equals("taken") ? "1" : "3")));
+        main.send(Way.OUTAGE, byReference);
+        if (firstLine.equals("postponed")) {
+            auction.postpone();
+            other.send(PaperAuction.again());
+        }
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butItLeavesALaterBidWithThatReference(boolean sameMachine) {
+        main.list();
+        main.send(Way.OUTAGE, new Request.Withdraw(List.of(BidName.of("north", "a"))));
+        Request later = place(wish("north", 390, "a").onLine("2"));
+        var _ = sameMachine ? main.send(Way.OUTAGE, later) : other.send(later);
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 390");
     }
 }
