@@ -157,7 +157,7 @@ final class Dating {
         boolean sharesReference = word.mark != Entries.NO_MARK
                 && marks.stream()
                         .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
-                        .anyMatch(other -> !other.amount.equals(word.amount));
+                        .anyMatch(other -> !other.id.equals(word.id) && !other.amount.equals(word.amount));
         long lines = marks.stream()
                 .mapToLong(mark -> census.ever().getOrDefault(new Said(placed.amount, mark), 0L))
                 .sum();

@@ -242,4 +242,14 @@ class RemaindersTest {
         main.resend();
         assertThat(auction.standing()).containsExactly("north 390");
     }
+
+    @Test
+    void aBidThatTwoMachinesPutOnOneLineIsNoDoubleOfItself() {
+        main.list();
+        other.send(place(wish("north", 390, "a")));
+        main.send(Way.OUTAGE, place(wish("north", 390, "a")));
+        main.send(Way.OUTAGE, replace("a", 50));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }
