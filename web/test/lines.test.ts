@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { Clock } from "../src/client/clock.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
 import { cents, drawing } from "./vectors.ts";
@@ -270,6 +271,24 @@ test("the time runs on by the stopwatch, and is not trusted after a sleep", asyn
   assert.throws(() => clock.passedMs(), /slept/);
   await client.clock();
   assert.equal(clock.passedMs(), timeMs);
+});
+
+test("an answer that is handled late sets no time back, and validators that set theirs back are followed", async (t) => {
+  const machine = machineAt(t, 0);
+  const delaysMs = [10_000, 0, 10_000];
+  let startMs = NOW_MS;
+  const clock = new Clock(1, async () => {
+    const clockMs = startMs + machine.stopwatchMs;
+    machine.stopwatchMs += delaysMs.shift() ?? 0;
+    machine.wallMs = machine.stopwatchMs;
+    return [{ clockMs, stopwatchMs: machine.stopwatchMs }];
+  });
+  for (const stepMs of [0, 0, -HOUR_MS]) {
+    startMs += stepMs;
+    await clock.read();
+    const behindMs = startMs + machine.stopwatchMs - clock.passedMs();
+    assert.ok(behindMs >= 0 && behindMs < 5, `${behindMs} ms behind`);
+  }
 });
 
 test("one holder in a quorum is enough, a liar adds nothing, and no receipt means that nothing is said to stand", async () => {

@@ -3,6 +3,8 @@ const STEP_MS = 100;
 const FRESH_MS = 60_000;
 /** A stopwatch gains less than this part. */
 const DRIFT = 1e-4;
+/** An answer that took longer may have lain unread for long enough to misdate a change. */
+const SLOW_MS = 500;
 
 /** One validator's time, and this machine's stopwatch when it arrived. */
 export interface Sample {
@@ -34,16 +36,15 @@ export class Clock {
    * would then be dated too early and could lose to an older one. It renews an old reading in the background.
    */
   passedMs(): number {
-    const { last } = this;
-    const isRunning = last !== undefined && Math.abs(gapMs() - last.gapMs) < STEP_MS;
-    if (!this.renewing && !(isRunning && performance.now() - last.beganMs < FRESH_MS)) {
+    const last = this.running();
+    if (!this.renewing && !(last && performance.now() - last.beganMs < FRESH_MS)) {
       this.renewing = true;
       const done = () => {
         this.renewing = false;
       };
       this.read().then(done, done);
     }
-    if (!isRunning) {
+    if (!last) {
       throw new Error("this machine has slept or its clock was set, so await client.clock() and seal again");
     }
     return performance.now() + last.aheadMs;
@@ -54,8 +55,14 @@ export class Clock {
     return Date.now() + (this.last ? this.last.aheadMs - this.last.gapMs : 0);
   }
 
+  /** A slow reading with none before it is taken once more. */
   async read(): Promise<void> {
+    const isFirst = !this.running();
+    const beganMs = performance.now();
     await this.readWith(this.ask);
+    if (isFirst && performance.now() - beganMs > SLOW_MS) {
+      await this.readWith(this.ask);
+    }
   }
 
   /** Takes the time from a quorum's answers. Liars cannot move the (2q - n)th highest outside the honest clocks. */
@@ -66,11 +73,13 @@ export class Clock {
     const readMs = aheadMs[this.overlap - 1] as number;
     // Answers that were handled late make the time seem early, by up to the wait. Within that, an earlier reading still holds.
     const { last } = this;
-    const keptMs =
-      last && Math.abs(gapMs() - last.gapMs) < STEP_MS
-        ? last.aheadMs - DRIFT * (performance.now() - last.beganMs)
-        : readMs;
+    const keptMs = last ? last.aheadMs - DRIFT * (performance.now() - last.beganMs) : readMs;
     this.last = { ...began, aheadMs: Math.max(readMs, Math.min(keptMs, readMs + performance.now() - began.beganMs)) };
     return samples;
+  }
+
+  /** The last reading, if the stopwatch has run since. */
+  private running() {
+    return this.last && Math.abs(gapMs() - this.last.gapMs) < STEP_MS ? this.last : undefined;
   }
 }

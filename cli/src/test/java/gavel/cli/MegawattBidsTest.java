@@ -213,7 +213,8 @@ class MegawattBidsTest {
         Bidding bidding = client.bidding(day.id(), day.closeNs(), shard);
         Sealer.Bidder bidder = new Sealer.Bidder(AccountFolder.open(desk).keys().getFirst(), shard);
         Sealer.Draft plain = new Sealer.Draft(bidder, 2, new Money(20_000), Money.ZERO, Optional.empty());
-        var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom())).getFirst());
+        var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom()))
+                .getFirst());
         gives(0, "bid set " + venue.file("lot,amount,quantity\n" + "hour,0.01,1\n".repeat(1_000)));
         gives(0, "bid set " + venue.file("lot,amount,quantity\nhour,0.01,1\n"));
         gives(0, "bid place whole 50");

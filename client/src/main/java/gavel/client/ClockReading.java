@@ -30,6 +30,9 @@ final class ClockReading {
     /** A validator whose clock is off by more holds up receipts, or the close, for longer than a trader waits. */
     private static final Duration ASTRAY = Duration.ofSeconds(5);
 
+    /** An answer that took longer may have lain unread for long enough to misdate a change. */
+    private static final Duration SLOW = Duration.ofSeconds(1);
+
     private final List<Sample> samples;
     private final Moment began;
 
@@ -37,18 +40,40 @@ final class ClockReading {
     private final long passedNs;
     private final long notYetNs;
 
-    /** @param began before the first of the samples was asked for */
-    ClockReading(List<Sample> samples, int overlap, Moment began) {
+    private final Duration took;
+    private final boolean loose;
+
+    /**
+     * Late answers make the time seem early, by up to what they took. Within that, the reading before still holds.
+     *
+     * @param began before the first of the samples was asked for
+     */
+    ClockReading(List<Sample> samples, int overlap, Moment began, Optional<ClockReading> before) {
         this.samples = List.copyOf(samples);
         this.began = began;
-        this.passedNs = Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(began)), overlap)
+        this.took = Duration.ofNanos(
+                samples.stream().mapToLong(Sample::answeredNs).max().orElseThrow() - began.stopwatchNs());
+        long readNs = Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(began)), overlap)
                 .reached();
+        long keptNs =
+                before.map(it -> it.passedNs + it.began.leastNsUntil(began)).orElse(readNs);
+        this.passedNs = Math.clamp(keptNs, readNs, readNs + took.toNanos());
+        // Two readings that were on their way together may be late for one reason.
+        this.loose = took.compareTo(SLOW) > 0
+                && before.filter(it -> it.isRunning(began)
+                                && (!it.loose || it.age(began).compareTo(it.took) >= 0))
+                        .isEmpty();
         this.notYetNs = Figures.<Long>of(samples.stream().map(sample -> sample.mostNs(began)), overlap)
                 .notExceeded();
     }
 
     int size() {
         return samples.size();
+    }
+
+    /** Whether it was slow, and no other reading bears it out. */
+    boolean isLoose() {
+        return loose;
     }
 
     Duration age(Moment now) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The validators' time, which this machine's own clock need not be near. Every read of an account's entries brings a new
@@ -20,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ClusterClock {
     private static final Duration FRESH = Duration.ofMinutes(1);
+
+    /** Validators that are slow for everyone must not hold up a bid twice. */
+    private static final long SECOND_READING_MS = 250;
 
     private final Client client;
     private final Cluster cluster;
@@ -33,14 +37,24 @@ public final class ClusterClock {
 
     /** The latest time known to have passed. It asks a quorum unless one has answered in the last minute, and fails without one. */
     public CompletableFuture<Long> readNs() {
-        return Futures.map(freshOr(ofQuorum, cluster.quorum()), reading -> {
+        return Futures.then(freshOr(ofQuorum, cluster.quorum()), reading -> {
             if (reading.size() < cluster.quorum()) {
                 throw new ClusterException(
                         false,
                         "%d validators must give their time, and %d did".formatted(cluster.quorum(), reading.size()));
             }
-            return reading.passedNs(Moment.now());
+            return checkedNs();
         });
+    }
+
+    /** The same from a quorum's last reading, which must exist. If that was slow and had none before it, this asks once more. */
+    public CompletableFuture<Long> checkedNs() {
+        CompletableFuture<Boolean> checked = ofQuorum.orElseThrow().isLoose()
+                ? ask(cluster.quorum())
+                        .handle((_, _) -> true)
+                        .completeOnTimeout(false, SECOND_READING_MS, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(true);
+        return checked.thenApply(_ -> passedNs().orElseThrow());
     }
 
     /** A quorum's last reading plus the time since. It is empty if there is none, or if the machine may have slept since. */
@@ -83,8 +97,8 @@ public final class ClusterClock {
     }
 
     /** Keeps the clocks of at least 2q - n validators. */
-    ClockReading take(List<Sample> samples, Moment began) {
-        ClockReading reading = new ClockReading(samples, cluster.overlap(), began);
+    synchronized ClockReading take(List<Sample> samples, Moment began) {
+        ClockReading reading = new ClockReading(samples, cluster.overlap(), began, ofQuorum);
         latest = Optional.of(reading);
         if (samples.size() >= cluster.quorum()) {
             ofQuorum = Optional.of(reading);

@@ -12,12 +12,21 @@ public record Moment(long wallNs, long stopwatchNs) {
 
     private static final Duration STEP = Duration.ofMillis(100);
 
+    /** A stopwatch gains less than one part in so many. */
+    private static final int DRIFT = 10_000;
+
     public static Moment now() {
         return new Moment(Times.nowNs(), System.nanoTime());
     }
 
     public Duration until(Moment later) {
         return Duration.ofNanos(later.stopwatchNs - stopwatchNs);
+    }
+
+    /** The least that a true clock has moved by then. */
+    public long leastNsUntil(Moment later) {
+        long elapsedNs = until(later).toNanos();
+        return elapsedNs - Math.abs(elapsedNs) / DRIFT;
     }
 
     /** How much more the wall clock has moved than the stopwatch, which stands still in sleep. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ClockReading.Sample;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,7 @@ class ClockReadingTest {
         List<Sample> samples = IntStream.range(0, clocks.length)
                 .mapToObj(i -> new Sample(i + 1, ns(clocks[i]), 0, ns(2)))
                 .toList();
-        return new ClockReading(samples, OVERLAP, at(WALL, 0));
+        return new ClockReading(samples, OVERLAP, at(WALL, 0), Optional.empty());
     }
 
     private static Moment at(long wall, long stopwatch) {

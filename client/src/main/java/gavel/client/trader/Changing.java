@@ -200,7 +200,8 @@ final class Changing {
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
         boolean wasRenewed = name.which().equals(name.lot());
-        boolean onAnyLine = name.line().isEmpty() && (name.which().isEmpty() || name.which().equals(reference));
+        boolean onAnyLine =
+                name.line().isEmpty() && (name.which().isEmpty() || name.which().equals(reference));
         Reach reach = namesBid && !isUnseen
                 ? (onAnyLine ? Reach.ITS_REFERENCE : Reach.ITS_BID)
                 : name.line().isEmpty() || wasRenewed ? Reach.ITS_LOT : Reach.ITS_LINE;

@@ -105,12 +105,21 @@ final class Dating {
                 .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
                 .filter(bid -> !bid.id.equals(word.id) && !bid.isOwn() && bid.precedence.revision() < date.value())
                 .map(bid -> new Draft(
-                        bid.id, date, bid.mark, Optional.empty(), Money.ZERO, word.reference, word.origin().dated(), Scope.LINE));
+                        bid.id,
+                        date,
+                        bid.mark,
+                        Optional.empty(),
+                        Money.ZERO,
+                        word.reference,
+                        word.origin().dated(),
+                        Scope.LINE));
     }
 
     /** It is 0 if unknown. The request itself counts back from its read, and so needs no earlier one. */
     private long dateNs(Word word) {
-        return timing.timed() && !timing.mayHaveSlept() && timing.given().equals(word.origin().given())
+        return timing.timed()
+                        && !timing.mayHaveSlept()
+                        && timing.given().equals(word.origin().given())
                 ? timing.dateNs()
                 : word.origin().unread().orElseThrow().dateNs();
     }

@@ -60,13 +60,9 @@ public sealed interface Fact {
      */
     @Tag(8)
     record Read(long timeNs, Moment at, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {
-        /** A stopwatch gains less than one part in so many. */
-        private static final int DRIFT = 10_000;
-
         /** A time of the validators' that has passed by then, if the stopwatch has run since. */
         long passedNs(Moment now) {
-            long elapsedNs = at.until(now).toNanos();
-            return timeNs + elapsedNs - elapsedNs / DRIFT;
+            return timeNs + at.leastNsUntil(now);
         }
     }
 

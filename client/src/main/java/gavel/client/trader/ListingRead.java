@@ -89,7 +89,6 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Entries are worth keeping even without a quorum, since each bears the account's signature. */
     private FoundEntries take(FoundEntries found, CompletableFuture<Terms> terms) {
-        Moment now = Moment.now();
         List<Fact> facts = new ArrayList<>();
         if (found.entries().count() > 0 || found.shortfall().isEmpty()) {
             Listing listing = Futures.join(terms).listing();
@@ -98,9 +97,10 @@ record ListingRead(Trader trader, AuctionInfo auction) {
             }
         }
         int unshown = found.hasLines() ? 0 : found.entries().count();
-        found.timeNs()
-                .ifPresent(timeNs ->
-                        facts.add(new Fact.Read(timeNs, now, List.copyOf(found.voided()), found.hasLines(), unshown)));
+        if (found.timeNs().isPresent()) {
+            long timeNs = Futures.join(trader.client.clock().checkedNs());
+            facts.add(new Fact.Read(timeNs, Moment.now(), List.copyOf(found.voided()), found.hasLines(), unshown));
+        }
         return trader.stores.look(() -> {
             facts.forEach(store()::learn);
             if (auction.hasEnded() && found.shortfall().isEmpty()) {

@@ -222,7 +222,8 @@ class RemaindersTest {
             (firstLine.endsWith("unseen") ? other : main).send(byReference);
         }
         other.send(place(
-                wish("north", 390, "a").onLine("2"), wish("north", 50, "b").onLine(firstLine.equals("taken") ? "1" : "3")));
+                wish("north", 390, "a").onLine("2"),
+                wish("north", 50, "b").onLine(firstLine.equals("taken") ? "1" : "3")));
         main.send(Way.OUTAGE, byReference);
         if (firstLine.equals("postponed")) {
             auction.postpone();
