@@ -1,6 +1,6 @@
 # A change that was still on its way overrode another copy's later one
 
-**Found by** a model helper, as a lead while it mended [the resending of old changes](older-pending-change-beats-withdrawal.md). It was then shown on real processes.
+**Found by** a model engineer, as a lead while it mended [the resending of old changes](older-pending-change-beats-withdrawal.md). It was then shown on real processes.
 
 **How it showed.** In an outage the main machine re-priced a bid twice, and then hung. A standby withdrew the bid, with a receipt and exit code 0.
 The main machine went on, its commands delivered what they held, and the account paid 1,900.

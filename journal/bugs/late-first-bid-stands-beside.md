@@ -1,6 +1,6 @@
 # A first bid that arrives late stands beside a standby's later one
 
-**Found by** a model helper, as a lead while it mended the resending of bids. It is open: one fix was built, and it failed.
+**Found by** a model engineer, as a lead while it mended the resending of bids. It is open: one fix was built, and it failed.
 
 **How it shows.** The main machine sends 190 and gets no receipt, while a validator or the line still holds it. A standby sees no bid, and places 50. The first arrives, and 190 is charged.
 A bid that is only stored is [held back](slow-comparison-resends-double.md), but this one has left the client.

@@ -1,6 +1,6 @@
 # One overdrawn account's changes took hundreds of bytes each in the tally
 
-**Found by** a model helper, by reading its own fix for [a withdrawn bid that unfunded another](withdrawn-bid-unfunds-another.md).
+**Found by** a model engineer, by reading its own fix for [a withdrawn bid that unfunded another](withdrawn-bid-unfunds-another.md).
 
 **How it showed.** It was not seen on a cluster. Six liars can fill their lanes with about a million changes of one account, and the pass that works out what each takes kept several objects for every changed bid.
 

@@ -1,6 +1,6 @@
 # An old change was resent because the later one had no receipt yet
 
-**Found by** a model helper, in a test that failed now and then.
+**Found by** a model engineer, in a test that failed now and then.
 
 **How it showed.** A returning copy found the standby's withdrawal, was told `pending` when it asked for the receipt, and sent its older replacement over it.
 By reading, a change that 2.0.0 had left unconfirmed was sent with no comparison at all.

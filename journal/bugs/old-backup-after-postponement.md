@@ -1,6 +1,6 @@
 # After a postponement, last night's backup sent the day's file again unchecked
 
-**Found by** an independent model tester of the trader's tools. The desk's part was a model helper's lead.
+**Found by** an independent model tester of the trader's tools. The desk's part was a model engineer's lead.
 
 **How it showed.** A backup from before the bids was rightly refused as an old copy. After a postponement the same `bid send` placed every bid, also those that had been withdrawn or lowered.
 And the desk's *I mean it* for a cancelled listing that could not be compared also let an amount outside its range through, with no warning of that.

@@ -7,7 +7,7 @@
 **Cause.** A bid was checked against other copies' bids only when it was stored.
 
 **Fix.** A comparison that finds another copy's bid holds back this folder's bids on that lot that have no receipt. Resending waits for the comparison, and a repeated command waits a second at most.
-A bid that is held back can no longer be replaced, since the replacement was then sent with no consent. That was a model helper's lead.
+A bid that is held back can no longer be replaced, since the replacement was then sent with no consent. That was a model engineer's lead.
 
 **Wrong turns.** At first a receipt released only its own entry, so a lower price for a bid that had arrived stayed held for good. A second tester found that.
 

@@ -1,6 +1,6 @@
 # The simulator took a certificate's stamp for an aim
 
-**Found by** the lead, in a sweep of new seeds. Seed 24000923 failed `stamps-follow-honest-clocks`: a validator with a slow clock had acked an aim that its clock had not reached.
+**Found by** a model engineer, in a sweep of new seeds. Seed 24000923 failed `stamps-follow-honest-clocks`: a validator with a slow clock had acked an aim that its clock had not reached.
 
 **Cause.** The check was wrong, and the validator right. A peer's vote had the same time as the batch's aim, to the nanosecond, and became its recorded stamp. A record is acked by the vote clock, which may be ahead of the machine's.
 The check told the two kinds of ack apart by their value alone.

@@ -1,6 +1,6 @@
 # Tests that failed on starved cores
 
-**Found by** the lead, looping the tests on a few busy cores. None of these was a wrong answer of the product.
+**Found by** a model engineer, looping the tests on a few busy cores. None of these was a wrong answer of the product.
 
 ## A newcomer among floods
 

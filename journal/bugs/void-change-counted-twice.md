@@ -1,6 +1,6 @@
 # A funded change was refused, because its void first try was counted twice
 
-**Found by** a model helper, in a test of its own that failed now and then.
+**Found by** a model engineer, in a test of its own that failed now and then.
 
 **How it showed.** An old copy's replacement tied with the other copy's, which had a smaller deposit. Sealing it again was refused for a lack of funds.
 

@@ -66,7 +66,7 @@ public final class Exporter {
      * Blocks until the export is whole. It throws ClusterException, perhaps as the cause of a CompletionException, if
      * the auction is not settled or no validator gives some piece.
      *
-     * @param pass the exchange's. It must be fresh only at the start
+     * @param pass the exchange's. It must be fresh at the start, and then lasts for {@link Pass#EXPORT_LIFE}
      */
     public static Export.Manifest export(Client client, Digest auction, Pass pass, Export export, Progress progress) {
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {

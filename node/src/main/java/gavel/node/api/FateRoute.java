@@ -66,7 +66,7 @@ final class FateRoute {
                     .filter(i -> fates.get(i) instanceof SlotFate.Excluded)
                     .mapToObj(slots::get)
                     .toList();
-            if (!fates.contains(new SlotFate.Excluded()) || isTheirShard) {
+            if (absent.isEmpty() || isTheirShard) {
                 reply(request, fates);
             } else {
                 // The rows are read again in its turn, since the queue counts no bytes.

@@ -3,7 +3,7 @@ package gavel.protocol.opening;
 import gavel.wire.Bytes;
 import java.util.BitSet;
 
-/** Some of a chunk's positions, as a bitmap with position 0 in the first byte's lowest bit.  */
+/** Some of a chunk's positions, as a bitmap with position 0 in the first byte's lowest bit. */
 public record Places(Bytes bits) {
     public static final Places NONE = of(new BitSet());
 

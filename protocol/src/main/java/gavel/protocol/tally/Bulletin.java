@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.market.Demand;
+import gavel.wire.Bytes;
 import gavel.wire.Varints;
 import gavel.wire.Wire;
 import java.io.ByteArrayOutputStream;
@@ -31,17 +32,7 @@ public record Bulletin(List<String> winners, List<Step> curve) {
     public record Step(Money price, long quantity) {}
 
     /** What one page has of a bulletin's encoding. */
-    public record Piece(int pages, byte[] bytes) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Piece piece && pages == piece.pages && Arrays.equals(bytes, piece.bytes);
-        }
-
-        @Override
-        public int hashCode() {
-            return Arrays.hashCode(bytes);
-        }
-    }
+    public record Piece(int pages, Bytes bytes) {}
 
     /** The encoding. It leaves out the winner of a lot that is sold whole, whom the result names. */
     public record Packed(List<String> winners, byte[] curve) {}
@@ -79,7 +70,8 @@ public record Bulletin(List<String> winners, List<Step> curve) {
     /** Takes all of the bulletin's pages, verified and in order. */
     public static Bulletin read(LotResult lot, List<ProvedPage> pages) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        pages.forEach(page -> bytes.writeBytes(page.page().bulletin().orElseThrow().bytes));
+        pages.forEach(page ->
+                bytes.writeBytes(page.page().bulletin().orElseThrow().bytes.array()));
         Packed packed = Wire.decode(Packed.class, bytes.toByteArray());
         return of(
                 Stream.concat(packed.winners.stream(), lot.winner().map(Offer::account).stream()),
@@ -108,8 +100,8 @@ public record Bulletin(List<String> winners, List<Step> curve) {
             int count = Math.ceilDiv(bytes.length, PAGE_BYTES);
             for (int number = 0; number < count; number++) {
                 int from = number * PAGE_BYTES;
-                Piece piece =
-                        new Piece(count, Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PAGE_BYTES)));
+                Piece piece = new Piece(
+                        count, new Bytes(Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + PAGE_BYTES))));
                 pages.add(new Page(0, lot, number, 0, Optional.of(piece), List.of()));
             }
             lot++;
