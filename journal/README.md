@@ -114,6 +114,6 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 
 [The test suite's time](test-suite-time.md) says how the tests are spread over the cores.
 
-Six entries are checks, each by a model that wrote none of the code: [the promises](promise-check.md),
+Seven entries are checks, each by a model that wrote none of the code: [the promises](promise-check.md),
 [the secrecy argument](secrecy-review.md), [the protocol of ticks](tick-review.md), [the false answers of 1.2.0](false-answers-review.md),
-[the code](code-review.md) and [the four users' jobs](users-trial.md).
+[sets and nonces](sets-review.md), [the code](code-review.md) and [the four users' jobs](users-trial.md).

@@ -55,7 +55,7 @@ Again four validators and the client shared three cores of a busy machine, and o
 
 | change | before | after |
 | --- | --- | --- |
-| members have hashed keys and no proof, since no share is ever made of one | 6.3 s from the command line, 11.7 s of processor time | 4.0 to 4.5 s, and 6.8 to 8.5 s |
+| members have hashed keys and no proof. This was [undone](sets-review.md), so a book is slower than all the later figures here | 6.3 s from the command line, 11.7 s of processor time | 4.0 to 4.5 s, and 6.8 to 8.5 s |
 | `bid set` then does better with the quick compiler alone | the figures above | 3.9 s, and 5.3 s |
 | a `shortcut` file leaves out the books that a later one has swept | 6.1 s after 14 books | 3.7 s |
 | threads' changes are sealed together, and take the folder's lock less often | 1.7 s for 2,000 calls | 1.2 to 1.3 s |

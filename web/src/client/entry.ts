@@ -134,9 +134,6 @@ export function commitHeader(
   return header;
 }
 
-export const isMemberHeader = (bytes: Uint8Array) =>
-  bytes[KIND_AT] === BID && bytes.subarray(TAG_AT, LINE_AT).some(Boolean);
-
 /** A member's place in its set. A commit has the number of members there. */
 export const indexOf = ({ bytes }: Entry) => new DataView(bytes.buffer, bytes.byteOffset).getUint32(INDEX_AT);
 

@@ -12,8 +12,6 @@ import {
   datedHeader,
   ENTRY_BYTES,
   headerOf,
-  isMemberHeader,
-  LINK_AT,
   PROOF_AT,
   plainHeader,
   SALT_AT,
@@ -211,7 +209,7 @@ export class Sealer {
   /** As `readBack`, with the quantity, which is 0 in a bid for a whole lot. */
   read({ bytes }: Entry): { amountCents: bigint; megawatts: number } | undefined {
     const header = bytes.subarray(0, U_AT);
-    const { u, k } = isMemberHeader(header) ? this.memberPair(header) : this.envelopes.pair(this.randomness(header));
+    const { u, k } = this.envelopes.pair(this.randomness(header));
     const plaintext = masked(
       bytes.subarray(BODY_AT, PROOF_AT),
       hash("body-mask", this.bidKey(header, u, k), u.subarray(0, 4)),
@@ -315,12 +313,6 @@ export class Sealer {
     return scalar(hexToBytes(this.secret("entry-randomness", header)));
   }
 
-  /** A set's member opens only through its commit, so two hashes take the place of its points. */
-  private memberPair(header: Uint8Array): { u: Uint8Array; k: Uint8Array } {
-    const k = hexToBytes(this.secret("member-secret", header));
-    return { u: hexToBytes(hash("member-u", k)), k };
-  }
-
   private bidKey(header: Uint8Array, u: Uint8Array, k: Uint8Array): Hex {
     return hash("bid-key", this.auction, header, u, k).slice(0, 32);
   }
@@ -339,15 +331,12 @@ export class Sealer {
     const r = writeOnly
       ? scalar(hexToBytes(this.secret("write-only-randomness", header, random(64), plaintext)))
       : this.randomness(header);
-    const isMember = isMemberHeader(header);
-    const { u, k } = isMember ? this.memberPair(header) : this.envelopes.pair(r);
+    const { u, k } = this.envelopes.pair(r);
     const key = this.bidKey(header, u, k);
     const body = masked(plaintext, hash("body-mask", key, u.subarray(0, 4)));
     const front = concatBytes(header, u, body);
     const label = hash("label-bid", slotOf(this.auction, this.shard, front));
-    const proof = isMember
-      ? new Uint8Array(LINK_AT - PROOF_AT)
-      : this.envelopes.prove(label, u, body, r, scalar(random(64)));
+    const proof = this.envelopes.prove(label, u, body, r, scalar(random(64)));
     const entry = this.sign(front, concatBytes(proof, links.next(key)));
     links.expect(entry, key);
     return entry;

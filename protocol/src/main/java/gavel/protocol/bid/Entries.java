@@ -114,14 +114,9 @@ public record Entries(byte[] bytes) {
         return layout(bytes).isWithdrawal(bytes, at(index));
     }
 
-    /** Whether it hides something, as a bid and a commit do. */
+    /** Whether it has a ciphertext, as a bid and a commit do. */
     public boolean isSealed(int index) {
         return layout(bytes).isSealed(bytes, at(index));
-    }
-
-    /** Whether shares can open it. A set's member opens only through its commit, and has no proof. */
-    public boolean hasCiphertext(int index) {
-        return isSealed(index) && !isMember(index);
     }
 
     /** What all entries of its set have in common, or {@link #NO_TAG}. */

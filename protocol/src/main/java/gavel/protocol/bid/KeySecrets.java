@@ -1,6 +1,5 @@
 package gavel.protocol.bid;
 
-import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
@@ -18,8 +17,6 @@ public final class KeySecrets {
     private static final Domain LINE = new Domain("further-line");
     private static final Domain SALT = new Domain("entry-salt");
     private static final Domain TAG = new Domain("set-tag");
-    private static final Domain MEMBER = new Domain("member-secret");
-    private static final Domain MEMBER_U = new Domain("member-u");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
     private static final Domain WRITE_ONLY = new Domain("write-only-randomness");
 
@@ -86,20 +83,6 @@ public final class KeySecrets {
         random.nextBytes(fresh);
         sha.update(fresh);
         return Scalar.reduce(sha.digest(content.encode()));
-    }
-
-    /**
-     * What a set's member has in place of K. It opens only through its commit, so it needs no ciphertext for the validators' key.
-     *
-     * @param fresh empty, unless the member is write-only
-     */
-    Element memberSecret(byte[] bytes, int at, byte[] fresh) {
-        return Element.fromBytes(withHeader(MEMBER, bytes, at).digest(fresh));
-    }
-
-    /** What it has in place of u, by which its owner knows that it has the right secret. */
-    static Element memberU(Element secret) {
-        return Element.fromBytes(MEMBER_U.start().digest(secret.bytes()));
     }
 
     private MessageDigest withHeader(Domain domain, byte[] bytes, int at) {

@@ -26,7 +26,7 @@ public record Scrutiny(ThresholdKey key, Digest auction, int shard) {
         BitSet signed = signatures.verify();
         List<Digest> labels = new ArrayList<>();
         List<Ciphertext> ciphertexts = new ArrayList<>();
-        signed.stream().filter(entries::hasCiphertext).forEach(i -> {
+        signed.stream().filter(entries::isSealed).forEach(i -> {
             labels.add(Labels.bid(slots.get(i)));
             ciphertexts.add(entries.ciphertext(i));
         });
@@ -36,7 +36,7 @@ public record Scrutiny(ThresholdKey key, Digest auction, int shard) {
             Optional<Reason> flaw = Optional.empty();
             if (!signed.get(i)) {
                 flaw = Optional.of(Reason.BAD_SIGNATURE);
-            } else if (entries.hasCiphertext(i) && !proved.get(bid++)) {
+            } else if (entries.isSealed(i) && !proved.get(bid++)) {
                 flaw = Optional.of(Reason.BAD_PROOF);
             }
             findings.add(new Finding(slots.get(i), flaw));

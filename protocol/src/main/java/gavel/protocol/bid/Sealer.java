@@ -164,20 +164,8 @@ public record Sealer(Cluster cluster, Digest auction) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
         Map<Integer, BidKey> keys = new LinkedHashMap<>();
-        byte[] fresh = new byte[writeOnly ? Digest.SIZE : 0];
-        random.nextBytes(fresh);
-        IntStream.range(0, values.size())
-                .parallel()
-                .filter(i -> values.get(i).amount().isPresent())
-                .mapToObj(i -> Map.entry(
-                        i * Entries.SIZE,
-                        putMember(
-                                out.array(),
-                                i * Entries.SIZE,
-                                secrets.memberSecret(out.array(), i * Entries.SIZE, fresh),
-                                values.get(i).content())))
-                .toList()
-                .forEach(member -> keys.put(member.getKey(), member.getValue()));
+        inRuns(bidsAmong(values, out.array(), writeOnly, random), random, run -> putCiphertexts(out.array(), run, random))
+                .forEach(keys::putAll);
         Optional<BidKey> last = chain(out.array(), keys, Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
                 .parallel()
@@ -212,7 +200,7 @@ public record Sealer(Cluster cluster, Digest auction) {
     public List<Content> read(SigningKey key, Entries entries) {
         KeySecrets secrets = new KeySecrets(key, auction);
         int[] bids = IntStream.range(0, entries.count())
-                .filter(entries::hasCiphertext)
+                .filter(entries::isSealed)
                 .toArray();
         List<Optional<Element>> keys = Tdh2.reopen(
                 cluster.key(),
@@ -224,14 +212,6 @@ public record Sealer(Cluster cluster, Digest auction) {
         for (int i = 0; i < bids.length; i++) {
             int bid = bids[i];
             keys.get(i).ifPresent(k -> contents.set(bid, entries.open(auction, bid, k)));
-        }
-        for (int i = 0; i < entries.count(); i++) {
-            if (entries.isMember(i) && entries.isSealed(i)) {
-                Element secret = secrets.memberSecret(entries.bytes(), i * Entries.SIZE, new byte[0]);
-                if (KeySecrets.memberU(secret).equals(entries.ciphertext(i).u())) {
-                    contents.set(i, entries.open(auction, i, secret));
-                }
-            }
         }
         return contents;
     }
@@ -356,14 +336,6 @@ public record Sealer(Cluster cluster, Digest auction) {
 
     /** A bid whose header has been written at this offset. */
     private record Unsealed(int at, int shard, Content content, Scalar r) {}
-
-    private BidKey putMember(byte[] bytes, int at, Element secret, Content content) {
-        ByteBuffer out = ByteBuffer.wrap(bytes);
-        out.put(at + Entries.U_AT, KeySecrets.memberU(secret).bytes());
-        BidKey key = BidKey.derive(auction, bytes, at, secret);
-        out.put(at + Entries.BODY_AT, key.mask(out.getInt(at + Entries.U_AT), content.encode()));
-        return key;
-    }
 
     /** Links each of these entries to the one before it, and returns the last one's key. */
     private static Optional<BidKey> chain(byte[] bytes, Map<Integer, BidKey> keys, Optional<BidKey> before) {

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for links, from the client that makes them to the amounts that a cut opens to. */
 class LinksTest {
@@ -217,9 +216,6 @@ class LinksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a member has no ciphertext, and its commit is on no lot",
-            withExceptions = AssertionError.class)
     void aLotsSharesCoverABidInASet() {
         Entries members =
                 cut.sealer.sealSet(List.of(value(anna, 10)), cut.random).members();

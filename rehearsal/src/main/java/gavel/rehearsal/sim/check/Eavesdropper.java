@@ -75,8 +75,6 @@ final class Eavesdropper {
             if (bid.proved()) {
                 Element u = bid.entry().ciphertext(0).u();
                 secrets.put(u, new Secret(auction, u, bid + " of " + sale));
-            }
-            if (bid.proved() || bid.entry().isMember(0)) {
                 watchAmount(auction, bid.cents());
             }
         }
