@@ -134,14 +134,13 @@ public final class Admission {
 
     private void take(Entries entries, Sender sender, ClientRequest request, boolean hadTheirTurn) {
         boolean swamped = queue.isSwamped() && self.host().monotonicNs() - unswampedNs > Timer.RECEIPT_WAIT.ns();
-        Bidders bidders = auction.get().bidders();
         Optional<Obstacle> obstacle = obstacle();
         long arrivedNs = self.host().monotonicNs() - sender.waitedNs();
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
             Digest slot = entry.slot(replica.auction(), self.shard(), 0);
 
-            Suspects.Source source = new Suspects.Source(sender.connection(), bidders.number(entry.key(0)));
+            Suspects.Source source = sourceOf(sender.connection(), entry);
             Arrival arrival = new Arrival(entry, entry.leaf(0), slot, source, request.seat(i), arrivedNs, false);
             if (!awaitElsewhere(arrival)) {
                 objection(arrival)
@@ -160,6 +159,10 @@ public final class Admission {
             }
         }
         advance();
+    }
+
+    private Suspects.Source sourceOf(long connection, Entries entry) {
+        return new Suspects.Source(connection, auction.get().bidders().number(entry.key(0)));
     }
 
     /** While the opening is, bids wait, and if that lasts, new ones are sent elsewhere. */
@@ -391,7 +394,8 @@ public final class Admission {
                         first.entry(),
                         first.leaf(),
                         first.slot(),
-                        first.source(),
+                        // The ledger may have learnt of its key only while it waited.
+                        sourceOf(first.source().connection(), first.entry()),
                         first.seat(),
                         self.host().monotonicNs(),
                         true),

@@ -28,6 +28,16 @@ class BarredKeysTest {
 
     private Bench bench = new Bench();
 
+    @Test
+    void aCopyIsProposedThoughItsKeyWasUnknownHereWhenItCame() {
+        Entries bid = bid(NEW_KEY, 0, 1);
+        bench.propose(first(bid));
+        bench.send(1, bid);
+        bench.log(REVOKE);
+        bench.runWithPeers(500);
+        assertThat(bench.ownEntries()).isEqualTo(bid);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theNewKeyHasAllTheFundsAndTheLinesThatAThiefTook(boolean restarts) {

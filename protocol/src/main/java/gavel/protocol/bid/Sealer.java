@@ -164,7 +164,10 @@ public record Sealer(Cluster cluster, Digest auction) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
         }
         Map<Integer, BidKey> keys = new LinkedHashMap<>();
-        inRuns(bidsAmong(values, out.array(), writeOnly, random), random, run -> putCiphertexts(out.array(), run, random))
+        inRuns(
+                        bidsAmong(values, out.array(), writeOnly, random),
+                        random,
+                        run -> putCiphertexts(out.array(), run, random))
                 .forEach(keys::putAll);
         Optional<BidKey> last = chain(out.array(), keys, Optional.empty());
         List<Digest> slots = IntStream.range(0, values.size())
@@ -199,9 +202,8 @@ public record Sealer(Cluster cluster, Digest auction) {
      */
     public List<Content> read(SigningKey key, Entries entries) {
         KeySecrets secrets = new KeySecrets(key, auction);
-        int[] bids = IntStream.range(0, entries.count())
-                .filter(entries::isSealed)
-                .toArray();
+        int[] bids =
+                IntStream.range(0, entries.count()).filter(entries::isSealed).toArray();
         List<Optional<Element>> keys = Tdh2.reopen(
                 cluster.key(),
                 Arrays.stream(bids).mapToObj(entries::ciphertext).toList(),

@@ -119,7 +119,14 @@ final class Drafting {
         for (int at = 0; at < values.size(); at++) {
             Value value = values.get(at);
             long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
-            add(bidder, set.members().only(at), value.amount().isPresent(), cents, value.megawatts(), value.line(), revision.value());
+            add(
+                    bidder,
+                    set.members().only(at),
+                    value.amount().isPresent(),
+                    cents,
+                    value.megawatts(),
+                    value.line(),
+                    revision.value());
         }
         add(bidder, set.commit(), true, Amounts.UNOPENABLE, 0, Line.FIRST, revision.value());
         if (dice.chance(0.25)) {
