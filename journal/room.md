@@ -192,8 +192,27 @@ none, and votes for no more past that owner's part of the old limit. Withdrawals
 The vote waits, and the batch is still stored. Otherwise a process that refills could not fetch the batches that it may have voted for.
 Entries that liars record in time can still fill their whole part. Those get their shares before the close, but must be unblinded and tallied after it.
 
+### A lower price
+
+The one rule had dropped 3.0.0's promise that an account with no room or allowance left can lower its prices. A lower price is a whole bid, which needs shares and
+which peers count against the limit, so it cannot use the withdrawals' room. And prices are sealed, so a validator sees only a *change*: a bid that replaces one, with no greater deposit.
+
+| tried or weighed | what came of it |
+| --- | --- |
+| keep room for a change of every bid | not built: it halves the shard |
+| count an account's changes apart, within a 16th of the lanes, and keep nothing | a trader with no room lowered 75,000 bids with 7 down, or 10,000 one by one. I had expected a full shard to have some common room left, but it took no change |
+| **the same, and new bids leave a 64th** | a full shard takes over 135,000 changes, and then every withdrawal |
+
+A hundred rich accounts that also change all they may take a 16th more. A standard day then loses 75,672 bids, as before, but with six lanes full 147,125 in place of 108,000.
+
+An account without room used to be refused before any check of its entries. That now depends on whether the line has a bid, which a forger must not learn. Checking everything would let
+greedy accounts spend the cores. So the early refusal goes only to the connection that last had a sound entry of that account refused.
+
 ### What is not solved
 
+- Those hundred leave another account about 3,500 changes.
+- With six lanes full, six poor greedy accounts still send the busiest traders to further validators. By arithmetic, accounts without funds would have to be held to about 5% of the lanes, and that
+  would do the same to the busiest trader of a day on which all have equal funds.
 - With no allowance set, a hundred rich and greedy accounts cost the busiest traders bids.
 - A lone withdrawal takes seven times the room of one in a file. Once the spare room is used, an account that withdraws one by one can run out of its kept room.
 - Kept room lies idle at the validators that a client does not use. Allowances for every account on a very full day make clients roam.

@@ -151,7 +151,7 @@ public final class Admission {
                                 ? Obstacle.busy(Busy.UNSHARED_HEADS)
                                 : Optional.empty())
                         .or(() -> allotment
-                                .earlyObjection(source.account(), entry, slot)
+                                .earlyObjection(source, entry, slot)
                                 // It would tell a forger that the account bids.
                                 .filter(_ -> !auction.get().listing().isConfidential())
                                 .flatMap(Obstacle::of))
@@ -359,7 +359,7 @@ public final class Admission {
     }
 
     private boolean admit(Arrival arrival, int index) {
-        Optional<Reason> refusal = allotment.admit(arrival.source().account(), arrival.entry(), arrival.slot(), index);
+        Optional<Reason> refusal = allotment.admit(arrival.source(), arrival.entry(), arrival.slot(), index);
         refusal.ifPresent(arrival.seat()::refuse);
         return refusal.isEmpty();
     }

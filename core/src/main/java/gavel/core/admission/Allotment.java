@@ -8,7 +8,8 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.EntryAllowances;
 import gavel.wire.Digest;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.IntToLongFunction;
@@ -28,8 +29,8 @@ public final class Allotment {
     private final KeptRoom kept;
     private final Room.Lease lease;
 
-    /** The accounts that have been refused for their allowance. For the others, arriving entries need not wait for the book. */
-    private final BitSet metAllowance = new BitSet();
+    /** By account, the sender that was last refused for its allowance or room. */
+    private final Map<Integer, Suspects.Source> lastRefused = new HashMap<>();
 
     private Census census = new Census(0);
     private long censusUses;
@@ -70,7 +71,8 @@ public final class Allotment {
      *
      * @param index its place in its batch
      */
-    Optional<Reason> admit(int account, Entries entry, Digest slot, int index) {
+    Optional<Reason> admit(Suspects.Source source, Entries entry, Digest slot, int index) {
+        int account = source.account();
         Book.Effect effect = book.get().effect(slot, entry, 0);
         Room.Need need = need(account, entry.key(0), effect.kind(), index);
         Room.Supply supply = supply(index);
@@ -78,6 +80,8 @@ public final class Allotment {
         if (refusal.isEmpty()) {
             lease.take(need, supply);
             book.get().count(slot, entry, 0);
+        } else if (isForRoom(refusal.get()) && !effect.isCopy()) {
+            lastRefused.put(account, source);
         }
         return refusal;
     }
@@ -90,20 +94,16 @@ public final class Allotment {
 
     /**
      * The same for an entry that may be forged, so that an account which sends on past its room costs no checks. The answer
-     * says nothing of the account's funds or lines.
+     * shows whether a line has a bid, so it goes only to a connection whose sound entry for the account has been refused.
      */
-    Optional<Reason> earlyObjection(int account, Entries entry, Digest slot) {
-        if (entry.isWithdrawal(0) || entry.isCommit(0)) {
-            return Optional.empty();
-        }
-        if (metAllowance.get(account)
-                && hasUsedAllowance(account, entry.key(0))
-                && !book.get().has(slot)) {
-            return Optional.of(Reason.TOO_MANY_BIDS);
-        }
-        return lease.fits(need(account, entry.key(0), Book.Kind.BID, 0), supply(0))
-                ? Optional.empty()
-                : Optional.of(Reason.NO_ROOM);
+    Optional<Reason> earlyObjection(Suspects.Source source, Entries entry, Digest slot) {
+        return source.equals(lastRefused.get(source.account())) && !entry.isWithdrawal(0)
+                ? objection(source.account(), entry, slot).filter(Allotment::isForRoom)
+                : Optional.empty();
+    }
+
+    private static boolean isForRoom(Reason refusal) {
+        return refusal != Reason.INSUFFICIENT_FUNDS;
     }
 
     /** Charges for an entry of this validator's lane in an earlier boot. */
@@ -120,8 +120,7 @@ public final class Allotment {
     }
 
     private Optional<Reason> objection(int account, Book.Effect effect, Room.Need need, Room.Supply supply) {
-        if (effect.kind() == Book.Kind.BID && !effect.isCopy() && hasUsedAllowance(account, need.key())) {
-            metAllowance.set(account);
+        if (!effect.isCopy() && hasUsedAllowance(account, need.key(), effect.kind())) {
             return Optional.of(Reason.TOO_MANY_BIDS);
         }
         if (!lease.fits(need, supply)) {
@@ -132,13 +131,19 @@ public final class Allotment {
         return effect.addedCents() > Math.max(freeCents, 0) ? Optional.of(Reason.INSUFFICIENT_FUNDS) : Optional.empty();
     }
 
-    private boolean hasUsedAllowance(int account, VerifyingKey key) {
-        return book.get().bidCount(key) >= allowances().of(bidders.get().name(account));
+    /** Changes may go on for as many again, so that an account which has used its allowance can lower every price. */
+    private boolean hasUsedAllowance(int account, VerifyingKey key, Book.Kind kind) {
+        long allowance = allowances().of(bidders.get().name(account));
+        return switch (kind) {
+            case BID -> book.get().bidCount(key) >= allowance;
+            case CHANGE -> book.get().bidCount(key) >= 2 * allowance;
+            case WITHDRAWAL, GUARD, COMMIT -> false;
+        };
     }
 
     private Room.Need need(int account, VerifyingKey key, Book.Kind kind, int index) {
         int forAccount = switch (kind) {
-            case BID, COMMIT ->
+            case BID, CHANGE, COMMIT ->
                 kept.forAllowance(
                         allowances().keptFor(bidders.get().name(account)),
                         allowances().total(shard));

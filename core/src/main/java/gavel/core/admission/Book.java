@@ -31,8 +31,11 @@ import java.util.OptionalInt;
  */
 public final class Book implements DepositCounter {
     enum Kind {
-        /** Any entry that is no withdrawal. */
+        /** Any bid that is no change. */
         BID,
+
+        /** It replaces a bid that stands, with no greater deposit. Prices are sealed, so a lower one shows no more than that. */
+        CHANGE,
 
         /** It takes back a bid that stands. */
         WITHDRAWAL,
@@ -120,18 +123,28 @@ public final class Book implements DepositCounter {
             return new Effect(Kind.COMMIT, has(slot), 0);
         }
         Precedence precedence = entries.precedence(index, slot);
-        Kind otherwise = precedence.withdrawal() ? Kind.GUARD : Kind.BID;
         if (has(slot)) {
-            return new Effect(tookBackABid.get(slots.find(slot)) ? Kind.WITHDRAWAL : otherwise, true, 0);
+            return new Effect(kind(precedence, tookBackABid.get(slots.find(slot))), true, 0);
         }
         int line = lines.find(keys.find(entries.key(index)), entries.lot(index), entries.line(index, slot));
-        if (!rises(line, precedence)) {
-            return new Effect(otherwise, false, 0);
-        }
+        long cents = depositCents(entries, index);
         return new Effect(
-                precedence.withdrawal() && mayShowABid(line) ? Kind.WITHDRAWAL : otherwise,
+                kind(precedence, takesBackABid(line, precedence, cents)),
                 false,
-                Math.max(0, depositCents(entries, index) - heldCents(line)));
+                rises(line, precedence) ? Math.max(0, cents - heldCents(line)) : 0);
+    }
+
+    private static Kind kind(Precedence precedence, boolean takesBackABid) {
+        if (precedence.withdrawal()) {
+            return takesBackABid ? Kind.WITHDRAWAL : Kind.GUARD;
+        }
+        return takesBackABid ? Kind.CHANGE : Kind.BID;
+    }
+
+    private boolean takesBackABid(int line, Precedence precedence, long depositCents) {
+        return mayShowABid(line)
+                && rises(line, precedence)
+                && (precedence.withdrawal() || depositCents <= heldCents(line));
     }
 
     @Override
@@ -192,7 +205,7 @@ public final class Book implements DepositCounter {
             if (isNew) {
                 keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
                 keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
-                tookBackABid.set(number, precedence.withdrawal() && mayShowABid(line) && rises(line, precedence));
+                tookBackABid.set(number, takesBackABid(line, precedence, depositCents(entries, index)));
             }
             long beforeCents = heldCents(line);
             long cents = Math.min(

@@ -10,7 +10,8 @@ import java.util.Set;
 /**
  * Shares out the room in one validator's lanes, for all the auctions in memory. There is one rule. An entry takes the room
  * that is <i>kept</i> for its account. Past that it takes <i>common</i> room, while its account has only a small part
- * of what is left there. So the greedy stop while others can still begin.
+ * of what is left there. So the greedy stop while others can still begin. Its changes are then counted apart, so that it
+ * can still lower its prices.
  *
  * <p>Only what this validator proposes counts here. An account therefore pays for its own copies and never for a liar's,
  * and nothing depends on how soon this validator learns of the others' entries. journal/room.md has the reasons.
@@ -46,6 +47,12 @@ public final class Room {
     /** Accounts with over a 500th of the lanes each are large. Once they have this, one needs the funds to back its entries. */
     private static final int PERCENT_FOR_THE_UNBACKED = 25;
 
+    /** Such a part of the lanes may go to the changes of accounts that have had their part of the common room. */
+    private static final int PART_FOR_CHANGES = 16;
+
+    /** New bids leave this part, so that a shard which is full of them still takes some changes. */
+    private static final int PART_ONLY_FOR_CHANGES = 64;
+
     /** What an account may take in an auction, however much it has in others. */
     private static final int FIRST_IN_AN_AUCTION = 16;
 
@@ -62,7 +69,11 @@ public final class Room {
      * @param spare the same for the batches and guards of accounts that may take no more common room
      * @param accounts how many may bid
      */
-    record Supply(int limit, int free, int forBids, int forWithdrawals, int spare, int accounts) {}
+    record Supply(int limit, int free, int forBids, int forWithdrawals, int spare, int accounts) {
+        boolean isUnderAPart(long own, int parts, int left) {
+            return own * Math.min(parts, accounts) < left;
+        }
+    }
 
     /**
      * One entry's need.
@@ -78,7 +89,9 @@ public final class Room {
         SPARE,
         /** The same room, counted apart so that batches use up no account's guards. */
         SPARE_FOR_BATCHES,
-        COMMON
+        COMMON,
+        /** The same room, past an account's part of it. */
+        COMMON_FOR_CHANGES
     }
 
     /** What each key has taken of each place. A thief's entries therefore do not count against the key that replaces its own. */
@@ -154,9 +167,13 @@ public final class Room {
             if (inAll.by(key, Place.FOR_BIDS) < need.kept() && freeForBids(supply) > 0) {
                 return Place.FOR_BIDS;
             }
-            boolean isSpared =
-                    kind != Book.Kind.BID && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply);
-            return isSpared && !hasCommonRoom(need, supply) ? Place.SPARE : Place.COMMON;
+            if (kind == Book.Kind.BID || hasCommonRoom(need, supply)) {
+                return Place.COMMON;
+            }
+            if (kind == Book.Kind.CHANGE) {
+                return hasRoomForChanges(key, supply) ? Place.COMMON_FOR_CHANGES : Place.COMMON;
+            }
+            return here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply) ? Place.SPARE : Place.COMMON;
         }
 
         /** What is kept is promised in entries, however they are batched, so it pays for a batch only if nothing else can. */
@@ -164,7 +181,7 @@ public final class Room {
             if (ofEntry == Place.COMMON || hasCommonRoom(need, supply)) {
                 return Place.COMMON;
             }
-            return hasSpareRoom(supply) ? Place.SPARE_FOR_BATCHES : ofEntry;
+            return ofEntry != Place.COMMON_FOR_CHANGES && hasSpareRoom(supply) ? Place.SPARE_FOR_BATCHES : ofEntry;
         }
 
         private void add(VerifyingKey key, Place place, int weight) {
@@ -184,12 +201,12 @@ public final class Room {
         }
 
         private boolean hasCommonRoom(Need need, Supply supply) {
-            int common = freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
+            int common = commonLeft(supply);
             int beforeTheLast = common - supply.limit() / LAST_PART;
             long own = inAll.by(need.key(), Place.COMMON);
-            return own * Math.min(PARTS_OF_THE_LAST, supply.accounts()) < common
-                    || (own * Math.min(PARTS_OF_COMMON, supply.accounts()) < beforeTheLast
-                            && mayBeLarge(own, need, supply))
+            int forChanges = inAll.left(Place.COMMON_FOR_CHANGES, supply.limit() / PART_ONLY_FOR_CHANGES);
+            return supply.isUnderAPart(own, PARTS_OF_THE_LAST, common - forChanges)
+                    || (supply.isUnderAPart(own, PARTS_OF_COMMON, beforeTheLast) && mayBeLarge(own, need, supply))
                     || (beforeTheLast > 0 && here.by(need.key(), Place.COMMON) < FIRST_IN_AN_AUCTION);
         }
     }
@@ -203,6 +220,19 @@ public final class Room {
                 - portion * Math.min(GREEDY_ACCOUNTS, supply.accounts());
         return (own < portion || takenPastPortions < pool)
                 && (isBacked || takenByTheLarge < limit * PERCENT_FOR_THE_UNBACKED / 100);
+    }
+
+    /** It goes in the same parts as the rest of the common room. */
+    private boolean hasRoomForChanges(VerifyingKey key, Supply supply) {
+        int most = supply.limit() / PART_FOR_CHANGES;
+        int left = Math.min(commonLeft(supply), inAll.left(Place.COMMON_FOR_CHANGES, most));
+        long own = inAll.by(key, Place.COMMON_FOR_CHANGES);
+        return supply.isUnderAPart(own, PARTS_OF_THE_LAST, left)
+                || supply.isUnderAPart(own, PARTS_OF_COMMON, left - most / LAST_PART);
+    }
+
+    private int commonLeft(Supply supply) {
+        return freeForBids(supply) - inAll.left(Place.FOR_BIDS, supply.forBids());
     }
 
     private boolean hasSpareRoom(Supply supply) {

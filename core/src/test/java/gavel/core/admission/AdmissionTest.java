@@ -229,7 +229,8 @@ class AdmissionTest {
 
     @Test
     void whenTheLanesAreNearlyFullAGreedyAccountIsStoppedAndAnotherStillGetsIn() {
-        Bench nearlyFull = withRoomFor(ShardLimits.ENTRIES_PER_SHARD / 4 / 32 + 4_000);
+        int own = ShardLimits.ENTRIES_PER_SHARD / 4;
+        Bench nearlyFull = withRoomFor(own / 32 + own / 64 + 4_000);
         Reply greedy = nearlyFull.submit(bids(PENNILESS, 512));
         List<Reply> more = Stream.generate(() -> nearlyFull.submit(bids(PENNILESS, 512)))
                 .limit(3)

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An account that may add no more bids can still withdraw those that it has. */
+/** An account that may add no more bids can still lower and withdraw those that it has. */
 class ChangesTest {
     private static final int BIDS = 40;
 
@@ -46,7 +46,7 @@ class ChangesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void withNoRoomLeftEveryBidCanBeWithdrawnWhateverItsDeposit(boolean restarts) {
+    void withNoRoomLeftEveryBidCanBeLoweredAndWithdrawnWhateverItsDeposit(boolean restarts) {
         Bench bench = small();
         assertThat(send(bench, lines().map(line -> bidOn(line, 1, line % 2)))).containsOnly("receipt");
         if (restarts) {
@@ -55,8 +55,15 @@ class ChangesTest {
         }
         useUpTheRoom(bench);
 
-        assertThat(send(bench, bidOn(1, 2, 1))).containsExactly("no_room");
-        assertThat(send(bench, lines().map(line -> withdrawal(line, 3))))
+        assertThat(send(bench, all(bidOn(1, 2, 2), bidOn(BIDS + 1, 2, 0))))
+                .as("a greater deposit, and a new line")
+                .containsExactly("no_room", "no_room");
+        assertThat(send(bench, lines().map(line -> bidOn(line, 2, line % 2))))
+                .hasSize(BIDS)
+                .containsOnly("receipt");
+        assertThat(send(bench, IntStream.range(3, 500).mapToObj(revision -> bidOn(1, revision, 1))))
+                .endsWith("no_room");
+        assertThat(send(bench, lines().map(line -> withdrawal(line, 500))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
         assertThat(bench.heldCents(0)).isZero();
@@ -82,20 +89,22 @@ class ChangesTest {
         send(bench, lines().map(line -> bidOn(line, 1, 2)));
         useUpTheRoom(bench);
         allow(bench, 20_000);
-        assertThat(send(bench, lines().map(line -> bidOn(line, 2, 1))))
+        assertThat(send(bench, lines().map(line -> bidOn(line, 2, 3))))
                 .hasSize(BIDS)
                 .containsOnly("receipt");
     }
 
     @Test
-    void pastItsAllowanceAnAccountCanOnlyWithdrawUntilTheExchangeRaisesIt() {
+    void pastItsAllowanceAnAccountCanOnlyChangeAsManyAgainAndWithdrawUntilTheExchangeRaisesIt() {
         allow(large, 2);
-        assertThat(send(large, all(bidOn(1, 1, 2), bidOn(2, 1, 0), bidOn(3, 1, 2), bidOn(1, 2, 1))))
+        assertThat(send(large, all(bidOn(1, 1, 2), bidOn(2, 1, 0), bidOn(3, 1, 2), bidOn(1, 2, 3))))
                 .containsExactly("receipt", "receipt", "too_many_bids", "too_many_bids");
+        assertThat(send(large, all(bidOn(1, 2, 1), bidOn(2, 2, 0), bidOn(1, 3, 0))))
+                .containsExactly("receipt", "receipt", "too_many_bids");
         assertThat(send(large, all(withdrawal(1, 3), withdrawal(2, 3), withdrawal(3, 3))))
                 .hasSize(3)
                 .containsOnly("receipt");
-        allow(large, 3);
+        allow(large, 5);
         assertThat(send(large, all(bidOn(1, 4, 2), bidOn(2, 4, 2)))).containsExactly("receipt", "too_many_bids");
     }
 
@@ -104,6 +113,17 @@ class ChangesTest {
         allow(large, 0);
         assertThat(send(large, bids(ACCOUNT, 500))).hasSize(500).containsOnly("too_many_bids");
         assertThat(large.send(1, bids(ACCOUNT, 500)).words()).hasSize(500).containsOnly("too_many_bids");
+    }
+
+    @Test
+    void onlyTheConnectionThatWasRefusedIsToldWithoutACheckThatALineHasNoBid() {
+        Bench bench = small();
+        useUpTheRoom(bench);
+        Entries forged = Batches.forged(bidOn(1, 1, 0));
+        assertThat(bench.send(1, forged).words()).containsExactly("no_room");
+        Reply toAnother = bench.send(2, forged);
+        bench.runWithPeers(300);
+        assertThat(toAnother.words()).containsExactly("bad_signature");
     }
 
     @Test
@@ -146,7 +166,7 @@ class ChangesTest {
     }
 
     private Optional<Reason> admit(Entries entry) {
-        return allotment.admit(0, entry, slot(entry), 0);
+        return allotment.admit(new Suspects.Source(1, 0), entry, slot(entry), 0);
     }
 
     private static Stream<Integer> lines() {

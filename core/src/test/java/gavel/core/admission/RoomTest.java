@@ -73,7 +73,7 @@ class RoomTest {
         /** A lone entry brings its batch and another to record it. Otherwise the next batch does that. */
         boolean take(int account, Book.Kind kind, int inABatch) {
             boolean first = entries % inABatch == 0;
-            int kept = kind == Book.Kind.BID
+            int kept = isPriced(kind)
                     ? KEPT.forAllowance(allowances[account], allowed)
                     : KEPT.forWithdrawalOf(bids[account]);
             Room.Need need =
@@ -85,7 +85,7 @@ class RoomTest {
             }
             lease.take(need, supply);
             entries++;
-            bidsTaken += kind == Book.Kind.BID ? 1 : 0;
+            bidsTaken += isPriced(kind) ? 1 : 0;
             free -= 1 + ShardLimits.ENTRIES_PER_BATCH * (inABatch == ALONE ? 2 : first ? 1 : 0);
             return true;
         }
@@ -186,6 +186,7 @@ class RoomTest {
         for (int auction = 0; auction < auctions; auction++) {
             up.forEach(lanes -> lanes.lease = lanes.room.new Lease());
             takeAllThereIs(GREEDY, Book.Kind.BID, inABatch);
+            takeAllThereIs(GREEDY, Book.Kind.CHANGE, inABatch);
             takeAllThereIs(GREEDY, Book.Kind.GUARD, inABatch);
         }
         assertThat(lostOfADay(STANDARD_BIDS, IN_A_RUSH)).isZero();
@@ -297,14 +298,37 @@ class RoomTest {
         assertThat(send(TRADERS, Book.Kind.BID, ALONE)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30000, 500", "75000, 500", "10000, 1"})
+    void aTraderThatHasUsedItsRoomCanLowerItsBidsWithSevenGone(int placed, int inABatch) {
+        assertThat(taken(0, Book.Kind.BID, placed, inABatch)).isEqualTo(placed);
+        takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
+        taken(0, Book.Kind.BID, LIMIT, inABatch);
+        loseSeven();
+        assertThat(taken(0, Book.Kind.CHANGE, placed, inABatch)).isEqualTo(placed);
+    }
+
+    @Test
+    void aFullShardTakesChangesAndThenStillEveryWithdrawal() {
+        fillTheShard();
+        assertThat(IntStream.rangeClosed(1, 4_000)
+                        .map(trader -> taken(trader, Book.Kind.CHANGE, bids[trader], IN_FILES))
+                        .sum())
+                .isGreaterThan(135_000);
+        assertThat(up).as("peers vote for no more").allMatch(lanes -> lanes.bidsTaken <= LIMIT / VALIDATORS);
+        loseSeven();
+        assertThat(leftStanding(IN_FILES)).isZero();
+    }
+
     @Test
     @ExpectedToFail(
-            value = "a lower price takes room like any bid, and only withdrawals have theirs kept",
+            value = "the room for changes is shared, and a hundred greedy accounts can use most of it",
             withExceptions = AssertionError.class)
-    void aTraderThatHasUsedItsRoomCanLowerItsBids() {
+    void aTraderCanLowerItsBidsAfterAHundredGreedyAccountsHaveChangedTheirs() {
         int placed = taken(0, Book.Kind.BID, 30_000, IN_FILES);
         takeAllThereIs(GREEDY, Book.Kind.BID, IN_FILES);
-        assertThat(taken(0, Book.Kind.BID, placed, IN_FILES)).isEqualTo(placed);
+        takeAllThereIs(GREEDY, Book.Kind.CHANGE, IN_FILES);
+        assertThat(taken(0, Book.Kind.CHANGE, placed, IN_FILES)).isEqualTo(placed);
     }
 
     @Test
@@ -362,6 +386,10 @@ class RoomTest {
         }
         assertThat(IntStream.range(0, 15 * TRADERS).allMatch(bid -> send(bid % TRADERS, Book.Kind.BID, IN_A_RUSH)))
                 .isTrue();
+    }
+
+    private static boolean isPriced(Book.Kind kind) {
+        return kind == Book.Kind.BID || kind == Book.Kind.CHANGE;
     }
 
     private void fundTheGreedy(long cents) {
@@ -432,7 +460,7 @@ class RoomTest {
         for (int tried = 0; tried < up.size(); tried++) {
             int choice = tried < CONNECTIONS ? (start + tried) % CONNECTIONS : tried;
             if (up.get((CONNECTIONS * account + choice) % up.size()).take(account, kind, inABatch)) {
-                bids[account] += kind == Book.Kind.BID ? 1 : 0;
+                bids[account] += isPriced(kind) ? 1 : 0;
                 return true;
             }
         }
@@ -448,7 +476,7 @@ class RoomTest {
                 for (OwnLanes lanes : up) {
                     taken |= lanes.take(account, kind, inABatch);
                 }
-                bids[account] += taken && kind == Book.Kind.BID ? 1 : 0;
+                bids[account] += taken && isPriced(kind) ? 1 : 0;
                 anyTaken |= taken;
             }
         }
