@@ -73,7 +73,6 @@ final class Planner {
     /** Deposits that the request also puts on a far lower amount. They are the trader's own flat ones, and tell nothing. */
     private final Set<Money> flatDeposits = new HashSet<>();
 
-    private final List<Slip> general = new ArrayList<>();
     private final boolean together;
     private boolean spends;
     private Optional<Money> exposure = Optional.empty();
@@ -116,11 +115,6 @@ final class Planner {
         mistakesByRow
                 .computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>())
                 .add(mistake);
-    }
-
-    /** For a slip that belongs to no step. */
-    void stopUnlessAllowed(Slip slip) {
-        general.add(slip);
     }
 
     /** A copy never takes the place of a new instruction. */
@@ -427,11 +421,9 @@ final class Planner {
                         && expected.containsKey(draft.id().lot()))
                 .forEach(draft -> expected.getOrDefault(draft.id().lot(), Set.of())
                         .add(draft.id().line()));
-        List<Slip> unallowed = Stream.concat(
-                        general.stream(),
-                        steps.stream()
-                                .filter(step -> step.action() != Action.LEAVE_OUT)
-                                .flatMap(step -> step.slips().stream()))
+        List<Slip> unallowed = steps.stream()
+                .filter(step -> step.action() != Action.LEAVE_OUT)
+                .flatMap(step -> step.slips().stream())
                 .filter(slip -> !consent.covers(slip))
                 .distinct()
                 .toList();

@@ -64,8 +64,4 @@ public final class RoundRobin<K, T> {
     public boolean isEmpty() {
         return size == 0;
     }
-
-    int senders() {
-        return lines.size();
-    }
 }

@@ -104,12 +104,6 @@ public record Entries(byte[] bytes) {
         return slice(index, index + 1);
     }
 
-    /** Whether these two entries are the same, byte for byte. */
-    public boolean isSame(int index, Entries others, int otherIndex) {
-        return Arrays.equals(
-                bytes, at(index), at(index + 1), others.bytes, others.at(otherIndex), others.at(otherIndex + 1));
-    }
-
     public boolean isWithdrawal(int index) {
         return layout(bytes).isWithdrawal(bytes, at(index));
     }
