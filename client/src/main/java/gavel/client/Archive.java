@@ -3,7 +3,6 @@ package gavel.client;
 import gavel.client.net.Call;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.lane.BatchId;
@@ -41,54 +40,61 @@ public final class Archive {
         return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class)).agreed();
     }
 
-    /** {@code pass} is the exchange's, here and in every other method. */
-    public CompletableFuture<CertifiedCheckpoint> checkpoint(long height, Pass pass) {
+    /** {@code credential} is the exchange's, here and in every other method. */
+    public CompletableFuture<CertifiedCheckpoint> checkpoint(long height, Credential credential) {
         return fetch(
                 0,
-                Call.get(Urls.checkpoint(height)).authorized(pass.header()),
+                Call.get(Urls.checkpoint(height)),
+                credential,
                 CertifiedCheckpoint.class,
                 found -> found.checkpoint().height() == height && found.verify(cluster));
     }
 
     /** One page of a verified checkpoint's snapshot. */
-    public CompletableFuture<byte[]> page(Checkpoint checkpoint, int page, Pass pass) {
-        Call call = Call.get(Urls.snapshotPage(checkpoint.height(), page)).authorized(pass.header());
+    public CompletableFuture<byte[]> page(Checkpoint checkpoint, int page, Credential credential) {
+        Call call = Call.get(Urls.snapshotPage(checkpoint.height(), page));
         return Futures.map(
-                fetch(0, call, Replies.SnapshotPage.class, found -> checkpoint.hasPage(page, found.bytes())),
+                fetch(
+                        0,
+                        call,
+                        credential,
+                        Replies.SnapshotPage.class,
+                        found -> checkpoint.hasPage(page, found.bytes())),
                 Replies.SnapshotPage::bytes);
     }
 
     /** One or more blocks from a height on. */
-    public CompletableFuture<List<Block>> blocks(long from, long to, Pass pass) {
-        Call call = Call.get(Urls.BLOCKS + "?from=" + from + "&to=" + to).authorized(pass.header());
+    public CompletableFuture<List<Block>> blocks(long from, long to, Credential credential) {
+        Call call = Call.get(Urls.BLOCKS + "?from=" + from + "&to=" + to);
         return Futures.map(
-                fetch(0, call, Replies.Blocks.class, run -> follow(run.blocks(), from, to)), Replies.Blocks::blocks);
+                fetch(0, call, credential, Replies.Blocks.class, run -> follow(run.blocks(), from, to)),
+                Replies.Blocks::blocks);
     }
 
     /** The batch with this number and header digest, and some of those below it, highest first. */
-    public CompletableFuture<List<StoredBatch>> batches(Digest auction, int shard, BatchId top, Pass pass) {
-        Call call = Call.get(Urls.batches(auction, top.lane()) + "&number=" + top.number() + "&digest=" + top.digest())
-                .authorized(pass.header());
+    public CompletableFuture<List<StoredBatch>> batches(Digest auction, int shard, BatchId top, Credential credential) {
+        Call call = Call.get(Urls.batches(auction, top.lane()) + "&number=" + top.number() + "&digest=" + top.digest());
         return Futures.map(
-                fetch(shard, call, Replies.Batches.class, run -> descend(run.batches(), top.digest())),
+                fetch(shard, call, credential, Replies.Batches.class, run -> descend(run.batches(), top.digest())),
                 Replies.Batches::batches);
     }
 
     /** The opening of a chunk whose ciphertexts the caller has. */
     public CompletableFuture<OpenedChunk> opening(
-            Digest auction, int shard, ChunkId id, Pass pass, Predicate<OpenedChunk> isTrue) {
+            Digest auction, int shard, ChunkId id, Credential credential, Predicate<OpenedChunk> isTrue) {
         return fetch(
                 shard,
-                Call.get(Urls.opening(auction, id)).authorized(pass.header()),
+                Call.get(Urls.opening(auction, id)),
+                credential,
                 OpenedChunk.class,
                 found -> found.id().equals(id) && isTrue.test(found));
     }
 
     /** Gives {@code sink} all of one shard's pages in order, bulletins included, a run at a time. */
     public CompletableFuture<Void> pages(
-            Summary trusted, int shard, Listing listing, Pass pass, Consumer<List<ProvedPage>> sink) {
+            Summary trusted, int shard, Listing listing, Credential credential, Consumer<List<ProvedPage>> sink) {
         int lots = listing.lots().size() * (shard == 0 && listing.isConfidential() ? 2 : 1);
-        return new Revealed(client, trusted, new Credential.Given(pass)).pages(shard, 0, lots - 1, sink);
+        return new Revealed(client, trusted, credential).pages(shard, 0, lots - 1, sink);
     }
 
     private boolean follow(List<Block> blocks, long from, long to) {
@@ -111,11 +117,15 @@ public final class Archive {
         return !batches.isEmpty();
     }
 
-    private <T> CompletableFuture<T> fetch(int shard, Call call, Class<T> type, Predicate<T> sound) {
-        return new Inquiry<>(client, shard, call, reply -> {
-                    T answer = reply.as(type);
-                    return Reader.verified(answer, sound.test(answer));
-                })
-                .proven();
+    private <T> CompletableFuture<T> fetch(
+            int shard, Call call, Credential credential, Class<T> type, Predicate<T> sound) {
+        return credential.show(
+                client,
+                call,
+                shown -> new Inquiry<>(client, shard, shown, reply -> {
+                            T answer = reply.as(type);
+                            return Reader.verified(answer, sound.test(answer));
+                        })
+                        .proven());
     }
 }

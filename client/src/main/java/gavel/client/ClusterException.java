@@ -18,7 +18,7 @@ public class ClusterException extends RuntimeException {
     }
 
     /** Whether validators refused the pass itself, and not what it asked for. */
-    boolean isAboutPass() {
+    public boolean isAboutPass() {
         return aboutPass;
     }
 

@@ -6,21 +6,30 @@ import gavel.protocol.api.Pass;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** What a reader shows when it asks for rows. Validators look at it only in a confidential auction. */
-sealed interface Credential {
-    record None() implements Credential {}
+/** What a reader shows when it asks for something that is not public: confidential rows, the log or the balances. */
+public interface Credential {
+    <T> CompletableFuture<T> show(Client client, Call call, Function<Call, CompletableFuture<T>> inquiry);
+
+    record None() implements Credential {
+        @Override
+        public <T> CompletableFuture<T> show(Client client, Call call, Function<Call, CompletableFuture<T>> inquiry) {
+            return inquiry.apply(call);
+        }
+    }
 
     /** Signs a fresh pass for each question. */
-    record Key(SigningKey key) implements Credential {}
+    record Key(SigningKey key) implements Credential {
+        @Override
+        public <T> CompletableFuture<T> show(Client client, Call call, Function<Call, CompletableFuture<T>> inquiry) {
+            return client.withPass(call, key, inquiry);
+        }
+    }
 
     /** A pass that someone else has signed. */
-    record Given(Pass pass) implements Credential {}
-
-    default <T> CompletableFuture<T> show(Client client, Call call, Function<Call, CompletableFuture<T>> inquiry) {
-        return switch (this) {
-            case None _ -> inquiry.apply(call);
-            case Key(SigningKey key) -> client.withPass(call, key, inquiry);
-            case Given(Pass pass) -> inquiry.apply(call.authorized(pass.header()));
-        };
+    record Given(Pass pass) implements Credential {
+        @Override
+        public <T> CompletableFuture<T> show(Client client, Call call, Function<Call, CompletableFuture<T>> inquiry) {
+            return inquiry.apply(call.authorized(pass.header()));
+        }
     }
 }

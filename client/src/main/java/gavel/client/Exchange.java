@@ -8,7 +8,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
-import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Instruction;
@@ -236,7 +235,7 @@ public final class Exchange {
 
     private CompletableFuture<List<String>> loggedNames(InheritedNames names, long height) {
         return Futures.then(
-                client.archive().blocks(height, height, Pass.sign(cluster, key, Times.nowNs())),
+                client.archive().blocks(height, height, new Credential.Key(key)),
                 blocks -> names.after(blocks.getFirst())
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() -> loggedNames(names, height + 1)));

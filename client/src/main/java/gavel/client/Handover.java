@@ -1,7 +1,6 @@
 package gavel.client;
 
 import gavel.crypto.sign.SigningKey;
-import gavel.protocol.api.Pass;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
@@ -163,9 +162,8 @@ public final class Handover {
     }
 
     private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last, int page) {
-        Pass pass = Pass.sign(old.cluster(), oldKey, Times.nowNs());
         var ordered = Futures.then(
-                old.archive().page(last.checkpoint(), page, pass),
+                old.archive().page(last.checkpoint(), page, new Credential.Key(oldKey)),
                 bytes -> heirsExchange.order(new Instruction.Inherit(
                         old.cluster().roster(), old.cluster().key(), last, page, bytes)));
         return Futures.then(

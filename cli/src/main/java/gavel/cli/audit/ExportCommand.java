@@ -4,11 +4,11 @@ import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
+import gavel.client.Credential;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.api.Pass;
 import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,8 +49,10 @@ final class ExportCommand extends ClusterAction {
                 description = "What 'gavel audit pass' wrote, in the last 5 minutes.")
         private @Nullable Path pass;
 
-        Pass pass(Cluster cluster) {
-            return key != null ? PassCommand.sign(cluster, key) : PassCommand.FORMAT.read(Objects.requireNonNull(pass));
+        Credential credential(Cluster cluster) {
+            return key != null
+                    ? new Credential.Key(PassCommand.exchangeKey(cluster, key))
+                    : new Credential.Given(PassCommand.FORMAT.read(Objects.requireNonNull(pass)));
         }
     }
 
@@ -62,7 +64,7 @@ final class ExportCommand extends ClusterAction {
     @Override
     protected Exit run(Client client) throws IOException {
         requireEmpty(out);
-        Pass pass = permission.pass(client.cluster());
+        Credential credential = permission.credential(client.cluster());
         AuctionInfo info = client.reader().auction(auction).join();
         if (!info.hasEnded()) {
             throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");
@@ -70,7 +72,7 @@ final class ExportCommand extends ClusterAction {
         boolean ownsFolder = !Presence.exists(out);
         Export.Manifest manifest;
         try (Bars bars = new Bars(this::progress)) {
-            manifest = Exporter.export(client, info.id(), pass, new Export(out), bars);
+            manifest = Exporter.export(client, info.id(), credential, new Export(out), bars);
         } catch (RuntimeException e) {
             // Half an export would stop the same command from being given again.
             if (ownsFolder) {

@@ -45,7 +45,8 @@ final class HandoverCommand extends ClusterAction {
         AuditChain earlier = AuditChain.read(client.cluster(), chain);
         HandoverAudit audit;
         try (Bars bars = new Bars(this::progress)) {
-            audit = HandoverAudit.of(client, permission.pass(client.cluster()), earlier, trust.checkpoints(), bars);
+            audit = HandoverAudit.of(
+                    client, permission.credential(client.cluster()), earlier, trust.checkpoints(), bars);
         }
         audit.link()
                 .ifPresent(link ->

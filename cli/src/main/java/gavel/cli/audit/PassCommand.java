@@ -37,17 +37,18 @@ final class PassCommand extends Action {
     @Mixin
     private ClusterOption cluster;
 
-    static Pass sign(Cluster cluster, Path keyFile) {
+    static SigningKey exchangeKey(Cluster cluster, Path keyFile) {
         SigningKey exchange = KeyFile.read(keyFile);
         if (!exchange.verifyingKey().equals(cluster.roster().exchange())) {
             throw new Failure(Exit.BAD_INPUT, keyFile + " is not the key of this cluster's exchange");
         }
-        return Pass.sign(cluster, exchange, Times.nowNs());
+        return exchange;
     }
 
     @Override
     protected Exit run() {
-        Pass pass = sign(cluster.read(), key);
+        Cluster known = cluster.read();
+        Pass pass = Pass.sign(known, exchangeKey(known, key), Times.nowNs());
         FORMAT.write(out, pass);
         String until = Instant.ofEpochSecond(
                         Duration.ofNanos(pass.timeNs()).plus(Pass.LIFE).toSeconds())

@@ -4,13 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Gavel;
+import gavel.client.Credential;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Successors;
-import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.api.Pass;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.KeyFile;
@@ -189,15 +188,13 @@ class FollowingHandoversTest {
     void aHandoverThatTheLogRefusedIsNotFollowed() throws IOException {
         SigningKey key = KeyFile.read(folder.resolve("exchange.key"));
         try (Network network = new Network(first)) {
-            Block refused =
-                    Futures.await(network.client().archive().blocks(1, 20, Pass.sign(first, key, Times.nowNs())))
-                            .stream()
-                            .filter(block -> block.body()
-                                    .order()
-                                    .filter(it -> it.instruction() instanceof Instruction.HandOver)
-                                    .isPresent())
-                            .findFirst()
-                            .orElseThrow();
+            Block refused = Futures.await(network.client().archive().blocks(1, 20, new Credential.Key(key))).stream()
+                    .filter(block -> block.body()
+                            .order()
+                            .filter(it -> it.instruction() instanceof Instruction.HandOver)
+                            .isPresent())
+                    .findFirst()
+                    .orElseThrow();
             Files.write(firstProof, Wire.encode(new HandoverProof(refused)));
         }
         assertThat(new Successors(file, told::add).known()).hasSize(1);

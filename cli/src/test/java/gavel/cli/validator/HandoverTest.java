@@ -2,16 +2,15 @@ package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.Credential;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
 import gavel.client.audit.AuditChain;
 import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
-import gavel.protocol.api.Pass;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -101,10 +100,10 @@ class HandoverTest {
         admin.ok(handOver(OLD, NEXT));
         admin.ok(handOver(NEXT, TRIAL));
 
-        Pass pass = Pass.sign(next, KeyFile.read(folder.resolve("exchange.key")), Times.nowNs());
+        Credential exchange = new Credential.Key(KeyFile.read(folder.resolve("exchange.key")));
         try (Network network = new Network(next)) {
             Instruction none = new Instruction.Recall(List.of());
-            assertThat(Futures.await(network.client().archive().blocks(2, 3, pass)))
+            assertThat(Futures.await(network.client().archive().blocks(2, 3, exchange)))
                     .map(block ->
                             block.body().order().orElseThrow().instruction().topic())
                     .containsExactly(
@@ -279,13 +278,13 @@ class HandoverTest {
             while (last == null) {
                 last = from.client()
                         .archive()
-                        .checkpoint(3, Pass.sign(old, key, Times.nowNs()))
+                        .checkpoint(3, new Credential.Key(key))
                         .exceptionally(_ -> null)
                         .join();
             }
             byte[] page = from.client()
                     .archive()
-                    .page(last.checkpoint(), 0, Pass.sign(old, key, Times.nowNs()))
+                    .page(last.checkpoint(), 0, new Credential.Key(key))
                     .join();
             Roster roster = old.roster();
             var unnamed = new Instruction.RosterV1(

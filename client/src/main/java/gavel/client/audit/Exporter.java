@@ -3,6 +3,7 @@ package gavel.client.audit;
 import gavel.client.Archive;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Credential;
 import gavel.client.Futures;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
@@ -48,15 +49,15 @@ public final class Exporter {
 
     private final Cluster cluster;
     private final Archive archive;
-    private final Pass pass;
+    private final Credential credential;
     private final Export export;
     private final Progress progress;
     private final Executor threads;
 
-    private Exporter(Client client, Pass pass, Export export, Progress progress, Executor threads) {
+    private Exporter(Client client, Credential credential, Export export, Progress progress, Executor threads) {
         this.cluster = client.cluster();
         this.archive = client.archive();
-        this.pass = pass;
+        this.credential = credential;
         this.export = export;
         this.progress = progress;
         this.threads = threads;
@@ -66,11 +67,12 @@ public final class Exporter {
      * Blocks until the export is whole. It throws ClusterException, perhaps as the cause of a CompletionException, if
      * the auction is not settled or no validator gives some piece.
      *
-     * @param pass the exchange's. It must be fresh at the start, and then lasts for {@link Pass#EXPORT_LIFE}
+     * @param credential the exchange's. A given pass must be fresh at the start, and then lasts for {@link Pass#EXPORT_LIFE}
      */
-    public static Export.Manifest export(Client client, Digest auction, Pass pass, Export export, Progress progress) {
+    public static Export.Manifest export(
+            Client client, Digest auction, Credential credential, Export export, Progress progress) {
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            return new Exporter(client, pass, export, progress, threads).copy(auction);
+            return new Exporter(client, credential, export, progress, threads).copy(auction);
         } catch (Fault fault) {
             throw new ClusterException(
                     true,
@@ -87,7 +89,7 @@ public final class Exporter {
                     ended.name() + " was cancelled, so its bids stay sealed: "
                             + ended.cancelled().get());
         }
-        LogReader log = new LogReader(archive, pass);
+        LogReader log = new LogReader(archive, credential);
         History history = log.extend(beforeListing(auction, ended.base(), log), ended.endedAt(), progress);
         Settled day = Settled.replay(cluster, history, auction);
         export.write(Export.LOG, List.of(history));
@@ -134,14 +136,18 @@ public final class Exporter {
 
     /**
      * There is no checkpoint if the settlement let another auction close, and one may never have been signed if the
-     * validators stopped just then. The audit says so when it is absent, and can check all else without it.
+     * validators stopped just then. The audit says so when it is absent, and can check all else without it. A refused pass
+     * says nothing about the checkpoint, so it ends the export.
      */
     private Optional<CertifiedCheckpoint> balances(Settled day) {
-        return day.after()
-                .flatMap(due -> archive.checkpoint(due.height(), pass)
-                        .thenApply(Optional::of)
-                        .exceptionally(_ -> Optional.empty())
-                        .join());
+        try {
+            return day.after().map(due -> Futures.join(archive.checkpoint(due.height(), credential)));
+        } catch (ClusterException e) {
+            if (e.isAboutPass()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private void copyShard(Settled day, int shard) {
@@ -171,7 +177,7 @@ public final class Exporter {
         int lots = day.result().lots().size();
         progress.begin(day.task("rows", shard), lots);
         List<ProvedPage> pages = new ArrayList<>();
-        archive.pages(day.summary(), shard, day.auction().listing(), pass, run -> {
+        archive.pages(day.summary(), shard, day.auction().listing(), credential, run -> {
                     pages.addAll(run);
                     progress.step(run.stream()
                             .filter(page -> page.page().endsLot() && page.page().lot() < lots)
@@ -188,7 +194,10 @@ public final class Exporter {
                     ? tip.digest()
                     : downward.getLast().header().parent();
             List<StoredBatch> run = archive.batches(
-                            day.id(), shard, new BatchId(tip.lane(), tip.number() - downward.size(), digest), pass)
+                            day.id(),
+                            shard,
+                            new BatchId(tip.lane(), tip.number() - downward.size(), digest),
+                            credential)
                     .join();
             downward.addAll(run);
             progress.step(run.size());
@@ -226,7 +235,7 @@ public final class Exporter {
                             auction,
                             shard,
                             id,
-                            pass,
+                            credential,
                             found -> found.open(cluster.key(), run.apply(id), heads)
                                     .isPresent())
                     .join();

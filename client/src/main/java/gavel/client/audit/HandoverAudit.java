@@ -2,9 +2,9 @@ package gavel.client.audit;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Credential;
 import gavel.client.Handover;
 import gavel.protocol.Cluster;
-import gavel.protocol.api.Pass;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.log.History;
@@ -34,12 +34,13 @@ public record HandoverAudit(
      *
      * @param chain the old cluster's
      */
-    public static HandoverAudit of(Client old, Pass pass, AuditChain chain, Set<Digest> trusted, Progress progress) {
+    public static HandoverAudit of(
+            Client old, Credential credential, AuditChain chain, Set<Digest> trusted, Progress progress) {
         Checkpoint last = Handover.finalState(old)
                 .join()
                 .orElseThrow(() -> new ClusterException(false, "no validator shows that this cluster has handed over"))
                 .checkpoint();
-        LogReader log = new LogReader(old.archive(), pass);
+        LogReader log = new LogReader(old.archive(), credential);
         Findings findings = new Findings();
         Optional<Ancestry> ancestry = findings.attempt(() -> {
                     long base = LogReader.snapshot(log.pages(last)).ended().stream()

@@ -1,7 +1,7 @@
 package gavel.client.audit;
 
 import gavel.client.Archive;
-import gavel.protocol.api.Pass;
+import gavel.client.Credential;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Snapshot;
@@ -13,13 +13,13 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Reads a stretch of a running cluster's log. Every method blocks. */
-record LogReader(Archive archive, Pass pass) {
+record LogReader(Archive archive, Credential credential) {
     /** The state at a checkpoint, or the empty ledger at height 0, with no blocks yet. */
     History startAt(long height) {
         if (height == 0) {
             return new History(Optional.empty(), List.of(), List.of());
         }
-        CertifiedCheckpoint base = archive.checkpoint(height, pass).join();
+        CertifiedCheckpoint base = archive.checkpoint(height, credential).join();
         return new History(Optional.of(base), pages(base.checkpoint()), List.of());
     }
 
@@ -29,7 +29,7 @@ record LogReader(Archive archive, Pass pass) {
         progress.begin("log", to - from);
         List<Block> blocks = new ArrayList<>();
         for (long next = from + 1; next <= to; next = blocks.getLast().height() + 1) {
-            List<Block> run = archive.blocks(next, to, pass).join();
+            List<Block> run = archive.blocks(next, to, credential).join();
             blocks.addAll(run);
             progress.step(run.size());
         }
@@ -38,7 +38,7 @@ record LogReader(Archive archive, Pass pass) {
 
     List<byte[]> pages(Checkpoint checkpoint) {
         return IntStream.range(0, checkpoint.pages().size())
-                .mapToObj(page -> archive.page(checkpoint, page, pass).join())
+                .mapToObj(page -> archive.page(checkpoint, page, credential).join())
                 .toList();
     }
 

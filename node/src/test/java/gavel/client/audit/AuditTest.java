@@ -3,6 +3,7 @@ package gavel.client.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.client.ClusterException;
 import gavel.client.audit.Complaint.Verdict;
 import gavel.client.audit.Finding.Kind;
 import gavel.protocol.Money;
@@ -175,6 +176,13 @@ class AuditTest extends OnExportedDays {
     @Test
     void aTraderCannotExportEveryonesBalances() {
         assertThat(days.refusal).hasMessageContaining("only the exchange may read this");
+    }
+
+    @Test
+    void aPassThatRunsOutEndsTheExportInsteadOfLeavingOutTheBalances() {
+        assertThat(days.expiry)
+                .isInstanceOfSatisfying(
+                        ClusterException.class, e -> assertThat(e.isAboutPass()).isTrue());
     }
 
     @Test

@@ -4,18 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Credential;
 import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.api.Pass;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -147,8 +146,7 @@ final class MarketDay implements AutoCloseable {
         }
         assertThat(rows).containsOnlyKeys(sale.slots);
         Export export = new Export(folder.resolve(sale.id.toString()));
-        Exporter.export(
-                client, sale.id, Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs()), export, Progress.NONE);
+        Exporter.export(client, sale.id, new Credential.Key(LocalRoster.EXCHANGE), export, Progress.NONE);
         return new Outcome(
                 result.result().lots(), sale.slots.stream().map(rows::get).toList(), export);
     }

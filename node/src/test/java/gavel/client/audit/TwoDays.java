@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Credential;
 import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
@@ -16,7 +17,6 @@ import gavel.node.NodeConfig;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.api.Pass;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -68,6 +68,9 @@ public final class TwoDays {
     /** What an export with an account's pass in place of the exchange's failed with. */
     final Throwable refusal;
 
+    /** How an export ended whose pass ran out halfway. */
+    final Throwable expiry;
+
     private final LocalRoster roster;
 
     TwoDays(Path folder) throws Exception {
@@ -107,13 +110,16 @@ public final class TwoDays {
             }
             // The export must not need any one validator.
             nodes.removeFirst().close();
-            Pass pass = Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs());
-            Exporter.export(client, before, pass, earlier, Progress.NONE);
-            Exporter.export(client, first.id(cluster), pass, quiet, Progress.NONE);
-            Exporter.export(client, auction, pass, busy, Progress.NONE);
-            Pass traders = Pass.sign(cluster, bidders.getFirst().key(), Times.nowNs());
+            Credential own = new Credential.Key(LocalRoster.EXCHANGE);
+            Exporter.export(client, before, own, earlier, Progress.NONE);
+            Exporter.export(client, first.id(cluster), own, quiet, Progress.NONE);
+            Exporter.export(client, auction, own, busy, Progress.NONE);
+            Credential traders = new Credential.Key(bidders.getFirst().key());
             refusal = catchThrowable(
                     () -> Exporter.export(client, auction, traders, new Export(folder.resolve("no")), Progress.NONE));
+            ExpiringPass expiring = new ExpiringPass();
+            expiry = catchThrowable(
+                    () -> Exporter.export(client, auction, expiring, new Export(folder.resolve("late")), expiring));
         } finally {
             nodes.forEach(Node::close);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Credential;
 import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
@@ -310,13 +311,17 @@ class ConfidentialTest {
     @Test
     void onlyTheExchangesPassExportsAndTheAuditPasses(@TempDir Path folder) {
         Export export = new Export(folder);
-        Pass rivals = Pass.sign(cluster, key(rival), Times.nowNs());
+        Credential rivals = new Credential.Key(key(rival));
         assertThatThrownBy(() -> Exporter.export(client, auction, rivals, export, Progress.NONE))
                 .hasMessageContaining("only the exchange");
         assertThat(folder).isEmptyDirectory();
 
         Exporter.export(
-                client, auction, Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs()), export, Progress.NONE);
+                client,
+                auction,
+                new Credential.Given(Pass.sign(cluster, LocalRoster.EXCHANGE, Times.nowNs())),
+                export,
+                Progress.NONE);
 
         Audit audit = Audit.of(cluster, export, Progress.NONE);
         assertThat(audit.verdict()).isEqualTo(Audit.Verdict.PASSED);

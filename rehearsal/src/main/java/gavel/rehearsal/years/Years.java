@@ -1,9 +1,9 @@
 package gavel.rehearsal.years;
 
 import gavel.client.Client;
+import gavel.client.Credential;
 import gavel.client.Handover;
 import gavel.client.Network;
-import gavel.client.Times;
 import gavel.client.audit.Audit;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
@@ -12,7 +12,6 @@ import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.Maintenance;
 import gavel.protocol.api.Balance;
-import gavel.protocol.api.Pass;
 import gavel.protocol.ledger.Ended;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
@@ -218,7 +217,7 @@ public final class Years {
 
     private void audit(Client of, Digest auction, long expectedRows) throws IOException {
         Export export = new Export(Files.createTempDirectory(dir, "export"));
-        Exporter.export(of, auction, Pass.sign(of.cluster(), exchange, Times.nowNs()), export, Progress.NONE);
+        Exporter.export(of, auction, new Credential.Key(exchange), export, Progress.NONE);
         Audit audit = Audit.of(of.cluster(), export, Progress.NONE);
         requireSame(List.of(), audit.findings(), "the findings of " + audit.name());
         long rows = audit.totals().orElseThrow().rows().values().stream()
