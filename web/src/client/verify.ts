@@ -144,6 +144,8 @@ function verifyPage(lot: ProvedLot, proved: ProvedPage): RevealedRow[] {
 
 /** The whole revealed set of a verified lot, in rank order, from its pages in every shard. */
 export function verifyRows(lot: ProvedLot, pages: ProvedPage[]): RevealedRow[] {
+  // An extract proves neither its page number nor that its rows differ, so its rows cannot be counted.
+  check(!pages.some(({ salt }) => salt?.leaves), "an extract is not a whole page of bids");
   const distinct = new Map(pages.map((proved) => [`${proved.page.shard}/${proved.page.number}`, proved]));
   const rows = [...distinct.values()].flatMap((page) => verifyPage(lot, page));
   check(rows.length === lot.result.rows, `the lot has ${lot.result.rows} rows, and its pages hold ${rows.length}`);
