@@ -33,6 +33,34 @@ The parts of a row were not measured apart. The start (4d769555) and the whole c
 With own connections that run counted fewer bids than the start did, and these runs cannot say whether the machine was the cause. On quieter cores, earlier steps had passed over none in three runs of
 the third row. In the fourth they had passed over none in three runs, and 13 and 482 when it was the validators' first outage, whose code was still cold.
 
+## Does it cost bids?
+
+Two more pairs compared the start with 1eb3f239, on the same busy machine. The first two rows had four cores for everything, and the others two for the validators. Each outage lasted 2 s.
+Tests ran on the cores of the first *after*, and it was stopped early. There was no time for a third pair.
+
+| passed over; counted | before | after, disturbed | after | before |
+| --- | --- | --- | --- | --- |
+| the processes' first 12 s: 3,000 a second, shared connections, an outage | 9,476; 14,241 | 0; 3,785 | 1,354; 18,285 | 7,310; 25,189 |
+| 1,200 for 18 s, own connections that are new, an outage | 1,026; 18,675 | 6,954; 12,029 | 0; 21,506 | 279; 20,575 |
+| 1,000, own connections, an outage | 466; 4,109 | 1,347; 4,376 | 19; 9,326 | 10; 9,395 |
+| 9,000, own connections | 37,841; 21,103 | | 3,025; 36,036 | 45,856; 31,103 |
+
+In the last row's second pair the validators used 16 core-seconds. Compilers took 3.8 after and 3.5 before, the bid port 2.6 and 2.8, the core 2.8 and 2.6, and the accepting thread 0.6 and 1.4.
+
+I suspected the lead of 200 ms: if word of the front takes longer than that to go round, lanes wait with time to spare. So eight such clusters ran side by side on 32 cores (f803b673, whose `x/run` has the commands).
+That was too many, and the host was short of cores too. All three rounds ran out of time before 9,000 a second, and one counted nothing in any build. These are the bids counted in the other two.
+
+| | first 9 s, 2,500 a second, shared | 1,200, own and new, an outage | 1,000, own, an outage |
+| --- | --- | --- | --- |
+| before | 4,289; 4,795; 5,716; 8,115 | 3,599; 4,931; 4,662; 6,577 | 4,321; 4,806; 4,262 |
+| after | 3,549; 3,381; 4,525; 3,451 | 6,391; 6,260; 7,253; 5,780 | 3,322; 3,820; 3,286 |
+| a lead of two receipt waits, up to 800 ms | 3,440; 2,498; 3,240; 3,409 | 4,471; 5,493; 7,675; 7,651 | 4,273; 3,390 |
+| the same, and no bid goes on a silent connection | 2,847; 2,068 | 6,255; 4,808 | 3,558 |
+| no lane waits or passes on | 3,055; 4,037 | 3,601; 6,354 | 4,988 |
+
+So the loss at three times the capacity did not recur. But validators that are cold and starved count about a third fewer bids in their first seconds, and the lead is not why.
+The most starved also counted a fifth fewer after an outage, while they passed over at most 160 bids in place of 2,195 or more. One run points to the lanes' waiting or passing there. No variant was clearly better, so none was taken.
+
 ## Options that were not built
 
 | option | why not |
