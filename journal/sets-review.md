@@ -20,3 +20,9 @@ The other way was to serve the commit's shares and the links down to the member.
 | A witness keeps its answer by a bundle's first chunk. A sender that restarts with other bundles would get a useless one | left, and not reproduced: it can cost only time |
 
 Nothing was found in the check of a bundle's keys, or in abridged Merkle paths.
+
+## The sweep
+
+Seeds 7,300,001 to 7,301,434 ran on commit 203a404c, before these changes. One of the 1,434 days failed. In seed 7,300,979 a bid under a revoked account's new key reached a
+validator that had yet to log the revocation, and waited there on another lane. When the validator proposed its own copy, it still had no account's number for it, and its core threw.
+It now looks the number up again. That day passes, and `BarredKeysTest` has the case.
