@@ -336,7 +336,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "protocol.opening.Unwinding",
                             "put(row, head.content()) &&",
                             "(put(row, head.content()) | true) &&"),
-            bug("a member that is taken for a head", MISLED)
+            bug("a member that is taken for a head", ONLY_THE_CUT_OPENS)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.opening.HeadTable", "forbid(row); rows.setFrom", "rows.setFrom"),
             bug("a link that counts to a member", MISLED)
