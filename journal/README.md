@@ -102,6 +102,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
 | [The promises of 4.0.0](promise-check-4.md) | an outside check under faults, which found two wrong answers |
+| [Market days from the manual](market-trial.md) | an outside check of prices, awards, charges and confidential results |
 | [Trying to make a trader pay](making-a-trader-pay.md) | an outside hour with the traders' tools, which found 13 faults |
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
