@@ -53,3 +53,16 @@ An old history found it, and the second seal now follows the lower deposit.
 
 An unread change now takes two entries where it took one, as an unread new bid already did. That adds load just when reads are slow, and has not been measured in a rush.
 The rule removed three special cases and still made the library about 450 lines longer.
+
+## Late answers, and guessed lines
+
+A tester who tried to make traders pay what they did not mean found two kinds of fault here.
+
+**A late answer set the time back.** A client kept its newest reading of the validators' clocks. If it was busy or paused while the answers came, that reading was seconds
+early, and a later book lost to an earlier bid. Now the reading before still holds, but for no more than the new one took, so validators that set their clocks back are
+still followed. A slow first reading is taken once more. Java does that after 1 s, when a change has already gone unread, and waits only 250 ms for it, so that an overload
+does not hold a bid twice. A date can still be early by as long as the best reading took.
+
+**A stored withdrawal by reference guessed line 1,** and only the command that gave it looked for the bid elsewhere, never a later resend. Refusing the guess took three lines.
+It failed a history in which the read is merely late, and would have held up the file's other withdrawals. Now dating withdraws another machine's earlier bid with that reference on
+any line of the lot, at the instruction's own date.

@@ -25,12 +25,9 @@ final class Dating {
         }
     }
 
-    /** How many of a lot's lines have ever had some words, and the words of those that have a bid now, by their mark. */
-    private record Census(Map<Said, Long> ever, Map<Long, List<Word>> wanted) {}
-
     private final View view;
     private final Timing timing;
-    private final Map<String, Census> lots = new HashMap<>();
+    private final Map<String, Map<Said, Long>> lots = new HashMap<>();
 
     Dating(View view, Timing timing) {
         this.view = view;
@@ -80,7 +77,8 @@ final class Dating {
     /** Whether any read that began after it was stored would have it sealed again, if that showed nothing new. */
     static boolean isDue(View view, Word word) {
         long dateNs = word.origin().unread().map(Unread::dateNs).orElse(0L);
-        return isOpen(view, word) && (dateNs == 0 ? word.isHeldBack() : isLatest(view, word, Revision.at(dateNs)));
+        return (isOpen(view, word) && (dateNs == 0 ? word.isHeldBack() : isLatest(view, word, Revision.at(dateNs))))
+                || strays(view, word, dateNs).findAny().isPresent();
     }
 
     /** What is to be sealed for the word now. */
@@ -90,29 +88,32 @@ final class Dating {
                 : List.of();
     }
 
-    /** A withdrawal by reference had to guess its line. Another machine's earlier bid with that reference may be on any. */
     private Stream<Draft> onOtherLines(Word word) {
-        if (word.origin().unread().orElseThrow().reach() != Origin.Reach.ITS_REFERENCE
-                || dateNs(word) == 0
-                || !view.takesChanges()
-                || view.isVoid(word)) {
-            return Stream.empty();
-        }
-        Revision date = Revision.at(dateNs(word));
-        Set<Long> marks = view.marks(word.id.lot(), word.reference);
-        Census census = lots.computeIfAbsent(word.id.lot(), this::census);
-        return marks.stream()
-                .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
-                .filter(bid -> !bid.id.equals(word.id) && !bid.isOwn() && bid.precedence.revision() < date.value())
+        long dateNs = dateNs(word);
+        return strays(view, word, dateNs)
                 .map(bid -> new Draft(
                         bid.id,
-                        date,
+                        Revision.at(dateNs),
                         bid.mark,
                         Optional.empty(),
                         Money.ZERO,
                         word.reference,
                         word.origin().dated(),
                         Scope.LINE));
+    }
+
+    /** A withdrawal by reference had to guess its line. These are other machines' earlier bids with that reference on other lines. */
+    private static Stream<Word> strays(View view, Word word, long dateNs) {
+        if (dateNs == 0
+                || word.origin().unread().orElseThrow().reach() != Origin.Reach.ITS_REFERENCE
+                || !view.takesChanges()
+                || view.isVoid(word)) {
+            return Stream.empty();
+        }
+        long date = Revision.at(dateNs).value();
+        return view.marks(word.id.lot(), word.reference).stream()
+                .flatMap(mark -> view.wanted(word.id.lot(), mark).stream())
+                .filter(bid -> !bid.id.equals(word.id) && !bid.isOwn() && bid.precedence.revision() < date);
     }
 
     /** It is 0 if unknown. The request itself counts back from its read, and so needs no earlier one. */
@@ -159,29 +160,25 @@ final class Dating {
 
     /** Whether a read would have found the bid on another line, by its words or by its reference. */
     private boolean doubles(Word word, int twins) {
-        Census census = lots.computeIfAbsent(word.id.lot(), this::census);
+        Map<Said, Long> census = lots.computeIfAbsent(word.id.lot(), this::census);
         LineView line = view.line(word.id);
         Word placed = line.ofBidUpTo(word).getLast();
         Set<Long> marks = view.marks(word.id.lot(), word.reference);
         boolean sharesReference = word.mark != Entries.NO_MARK
                 && marks.stream()
-                        .flatMap(mark -> census.wanted().getOrDefault(mark, List.of()).stream())
+                        .flatMap(mark -> view.wanted(word.id.lot(), mark).stream())
                         .anyMatch(other -> !other.id.equals(word.id) && !other.amount.equals(word.amount));
         long lines = marks.stream()
-                .mapToLong(mark -> census.ever().getOrDefault(new Said(placed.amount, mark), 0L))
+                .mapToLong(mark -> census.getOrDefault(new Said(placed.amount, mark), 0L))
                 .sum();
         return line.ofBidUpTo(word).stream().allMatch(Word::isOwn) && (sharesReference || lines > twins);
     }
 
-    private Census census(String lot) {
-        return new Census(
-                view.on(lot).stream()
-                        .flatMap(line -> line.all().stream().map(Said::new).distinct())
-                        .collect(Collectors.groupingBy(said -> said, Collectors.counting())),
-                view.on(lot).stream()
-                        .filter(LineView::isWanted)
-                        .flatMap(line -> line.top().stream())
-                        .collect(Collectors.groupingBy(bid -> bid.mark)));
+    /** How many of the lot's lines have ever had some words. */
+    private Map<Said, Long> census(String lot) {
+        return view.on(lot).stream()
+                .flatMap(line -> line.all().stream().map(Said::new).distinct())
+                .collect(Collectors.groupingBy(said -> said, Collectors.counting()));
     }
 
     private Draft again(Word word, Revision revision, Origin origin, Scope scope) {

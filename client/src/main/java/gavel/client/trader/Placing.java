@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 final class Placing {
     private static final int SHOWN_BESIDE = 10;
     private static final String TAKEN_BACK =
-            "it was given before the postponement, and then replaced or withdrawn. To place it afresh, give it a new reference";
+            "it was given before, and then replaced or withdrawn. To place it afresh, give it a new reference";
     private static final String MAY_BE_TAKEN_BACK =
             "a bid on this lot was withdrawn or replaced before the postponement, and the folder lacks the key to read it, so it cannot tell whether this is that bid";
     private static final String BESIDE_STEPS =
@@ -314,7 +314,7 @@ final class Placing {
             while (true) {
                 int twin = nextTwin.merge(twins(wish), 1, Integer::sum) - 1;
                 Line line = view.furtherLine(wish, twin);
-                if (line(line).top().isEmpty() && taken.add(line)) {
+                if (taken.add(line)) {
                     return line;
                 }
             }
@@ -324,7 +324,7 @@ final class Placing {
             Wish wish = wishes.get(row);
             Ask amount = wish.ask();
             // The row has had its turn at a line, so the others take those that a machine which knows less gives them.
-            if (wasTakenBack(wish) && !hasHad(line, wish)) {
+            if ((wasTakenBack(wish) || isChangedUnsent(line, wish)) && !hasHad(line, wish)) {
                 Step step =
                         Planner.step(Action.PLACE, line, wish.reference(), Optional.of(amount), Money.ZERO, List.of());
                 steps.put(row, step.leftOut(Optional.of(TAKEN_BACK)));
@@ -357,6 +357,13 @@ final class Placing {
             Step step = Planner.step(
                     Action.PLACE, line, wish.reference(), Optional.of(amount), deposit.orElseThrow(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
+        }
+
+        /** A line that is the hash of these words has had them, even if only their change was ever sent. */
+        private static boolean isChangedUnsent(LineView line, Wish wish) {
+            return wish.line().isEmpty()
+                    && !line.id().line().equals(Line.FIRST)
+                    && line.top().isPresent();
         }
 
         /** How many of the lot's lines may have the row's words. It is 0 for any number, where the trader chose the line. */

@@ -54,6 +54,7 @@ final class View {
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new ConcurrentHashMap<>();
     private final Map<String, Names> names = new ConcurrentHashMap<>();
+    private final Map<String, Map<Long, List<Word>>> wanted = new ConcurrentHashMap<>();
     private final Map<String, Optional<Word>> floors = new ConcurrentHashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
@@ -266,6 +267,17 @@ final class View {
 
     Collection<LineView> on(String lot) {
         return lot(lot).lines().values();
+    }
+
+    /** The bids with this mark that are their lines' last words. */
+    List<Word> wanted(String lot, long mark) {
+        return wanted.computeIfAbsent(
+                        lot,
+                        _ -> on(lot).stream()
+                                .filter(LineView::isWanted)
+                                .flatMap(line -> line.top().stream())
+                                .collect(Collectors.groupingBy(bid -> bid.mark)))
+                .getOrDefault(mark, List.of());
     }
 
     /** What the lot's void words made of its lines. */

@@ -253,4 +253,30 @@ class RemaindersTest {
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
     }
+
+    @Test
+    void aWithdrawalWhoseGuessedLineIsTakenIsDueUntilItsReferenceIsWithdrawn() {
+        main.list();
+        other.send(place(
+                wish("north", 50, "b").onLine("1"), wish("north", 390, "a").onLine("2")));
+        main.send(Way.OUTAGE, new Request.Withdraw(List.of(BidName.of("north", "a"))));
+        Words known = main.setting(Way.OUTAGE).view().present();
+        // A read that lacks a quorum shows these, and dates nothing.
+        View theirs = other.setting(Way.CONFIRMED).view();
+        theirs.present().all().forEach(bid -> known.apply(new Fact.Found(bid.entry, "north", bid.amount, false)));
+        View partlyRead = new View(theirs.auction(), List.of(known), theirs.key(), main.keys);
+        assertThat(known.untimed()).anyMatch(word -> Dating.isDue(partlyRead, word));
+        View read = main.setting(Way.CONFIRMED).view();
+        assertThat(read.present().untimed()).noneMatch(word -> Dating.isDue(read, word));
+    }
+
+    @Test
+    void aRepeatBringsBackNoFurtherBidThatWasWithdrawnBeforeItWasSent() {
+        Request request = place(wish("north", 390, "a"));
+        main.list();
+        main.send(Way.OUTAGE, request, Slip.Kind.FURTHER);
+        main.send(withdraw("a"));
+        other.send(request, Slip.Kind.FURTHER);
+        assertThat(auction.standing()).isEmpty();
+    }
 }
