@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the trader meant stands, though its machine could not read what came before. */
 class RemaindersTest {
@@ -278,5 +279,18 @@ class RemaindersTest {
         main.send(withdraw("a"));
         other.send(request, Slip.Kind.FURTHER);
         assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the change lapses, since the book has swept the line that its sender saw",
+            withExceptions = AssertionError.class)
+    void anUnreadNewPriceFollowsABidThatABookMovedToAnotherLine() {
+        main.list();
+        main.send(Way.OUTAGE, place(wish("north", 100, "a")), Slip.Kind.FURTHER);
+        other.send(new Request.Book(List.of(wish("north", 390, "a"))));
+        main.send(Way.OUTAGE, replace("a", 50));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
     }
 }
