@@ -48,4 +48,7 @@ Each fault's script passed on real processes after its fix. Two faults, the shor
 - A bid that meets a cancellation with no quorum in reach gets the library's verdict `REFUSED`, though it then waits, and `bid again` places it.
 - Withdrawing a waiting bid twice in an outage leaves it `unconfirmed`, with a note that blames another machine. It is not charged.
 
+Each is a [known issue](../docs/known-issues.md#instructions-in-an-outage) with a test. The last one's test also ends `unconfirmed`, but its note blames an earlier instruction.
+The note about another machine was not reproduced without real processes.
+
 An overload, liars and the desk's page were not tried. Faults were still turning up at the end, so the hour does not show that none is left.

@@ -1,0 +1,76 @@
+package gavel.client.trader;
+
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.Outcome.Verdict;
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.api.Reason;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The trader is told what became of an instruction that it gave while no quorum could be read. */
+class TellingTest {
+    private final PaperAuction auction = new PaperAuction();
+    private final Machine main = auction.machine();
+    private final Machine other = auction.machine();
+
+    @Test
+    @ExpectedToFail(
+            value = "the refusal passes for final until a read shows the cancellation",
+            withExceptions = AssertionError.class)
+    void aBidThatMeetsAnUnreadCancellationIsNotCalledRefused() {
+        main.list();
+        Setting setting = main.setting(Way.OUTAGE);
+        Planner.Planned planned = Planner.plan(setting, place("north", 100), Consent.of());
+        main.carryOut(Way.OUTAGE, setting, planned);
+        Words known = setting.view().present();
+        List<Word> sent = List.copyOf(known.all());
+        sent.forEach(word -> known.apply(new Fact.TurnedAway(word.slot, Reason.CANCELLED)));
+        View after = new View(
+                setting.view().auction(), List.of(known), setting.view().key(), main.keys);
+        Verdicts told = new Verdicts(planned, sent, after, Optional.of("no quorum"), Optional.empty());
+        assertThat(verdicts(told.rows())).singleElement().isIn(Verdict.WAITING, Verdict.UNCONFIRMED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the list shows no change that ranks below the standing amount",
+            withExceptions = AssertionError.class)
+    void aChangeThatLosesAfterItsClockWasSetStaysInTheList() {
+        main.send(place(wish("north", 100, "a")));
+        other.send(replace("a", 190));
+        // A clock that is set leaves a machine without the time, as a restart does.
+        main.restarted = true;
+        main.send(Way.OUTAGE, replace("a", 50));
+        main.resend();
+        assertThat(main.bids())
+                .singleElement()
+                .satisfiesAnyOf(
+                        bid -> assertThat(bid.amount()).contains(PaperAuction.money(50)),
+                        bid -> assertThat(bid.change()).isPresent(),
+                        bid -> assertThat(bid.remark()).isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the bid stays unconfirmed after a quorum has been read",
+            withExceptions = AssertionError.class)
+    void aWaitingBidThatIsWithdrawnTwiceWithNoReadIsListedAsWithdrawn() {
+        main.send(place(wish("north", 100, "a")));
+        auction.postpone();
+        main.list();
+        main.send(Way.NEVER_READ, withdraw("a"));
+        main.send(Way.OUTAGE, withdraw("a"));
+        main.resend();
+        assertThat(main.list()).containsExactly("north 100 withdrawn");
+        assertThat(main.bids().getFirst().remark()).isEmpty();
+    }
+}
