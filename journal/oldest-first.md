@@ -61,6 +61,24 @@ That was too many, and the host was short of cores too. All three rounds ran out
 So the loss at three times the capacity did not recur. But validators that are cold and starved count about a third fewer bids in their first seconds, and the lead is not why.
 The most starved also counted a fifth fewer after an outage, while they passed over at most 160 bids in place of 2,195 or more. One run points to the lanes' waiting or passing there. No variant was clearly better, so none was taken.
 
+## The rule held only narrowly
+
+After unrelated changes, `ClientPolicyTest`'s overload passed over 5 bids. I first suspected the notices that now leave together, but the simulator does not run that code.
+A trace showed that the ports' queues differed by seconds, and that all five bids had first gone to the same long one. Among silent connections a client chose the one that it had
+heard last, so it sent bid after bid behind its own unanswered ones. A client at a long queue lost them all, and one at a short queue got a very late bid in.
+
+The *span* runs from the first bid that is missed to the last that counts, and the test allows less than 1,000 ms. Each option ran alone.
+
+| option | span in ms, from seed 1 on | mean bids counted |
+| --- | --- | --- |
+| as it was | 1,296, 729, 895, 870, 619, 642, 719, 965 | 628 |
+| **among silent connections, choose the one with the fewest unanswered entries** | 820, 598, 763, 636, 544, 775, 719, 609 | 611 |
+| older bids go along with a new one on a silent connection | 1,019, 797 | 630 |
+| a new bid goes on two silent connections | 565, 755 | 565 |
+
+The chosen one is better on six seeds of eight, and worse on one. It counts 3% fewer bids, with slightly more pings and requests. It was not measured on real processes.
+It evens the queues out and bounds nothing: a client's first bid still cannot know which queue is long.
+
 ## Options that were not built
 
 | option | why not |
