@@ -59,3 +59,40 @@ This observer only listens and asks, and does not look at shares of folds. `Secr
 | the withdrawal in a cancelled listing, 8a1a968a | Yes. Exit 3 is the true answer, the ending is unchanged, and three new histories cover the resend |
 | the allowance in `AccountsTest`, bd78912b | No. It lets three bids pass, which is a known issue, and `ChangesTest` keeps the exact limit. Its retry also stopped at a slip and never reached a validator. That is mended |
 | `RoomTest`, 4059e8ac | No. At least seven cases were dropped. Four pass, and are restored. Three failed at 4d769555: an account with no room left cannot lower a price, nor bid in the next auction, and six greedy accounts on 15 validators send 37,896 tries of a standard day elsewhere |
+
+## The second check
+
+Another model that wrote none of the product repeated the check after the changes to overload, archiving, confidential results and the opening.
+The checker is in `checker/` at 357fefde, on the branch `tried/checker`. **None of 22 days gave a wrong answer, and one failed the checker's limit of 30 s. Archiving had two bugs, and both are mended.**
+
+| commit | days | faults, one set for each day |
+| --- | --- | --- |
+| 12c69a76 | 7 | a flood in the last 5 s, alone and with pauses, flapping partitions, a kill, a split or random faults, and a liar that copies bids |
+| d1b9ae7c | 9 | none, flapping partitions, a split, random faults, a fast clock, and all killed before the close or just after a flood |
+| d1b9ae7c, patched so that the first of 3 shards has no accounts | 2 | a flood with flapping partitions, and a lost shard |
+| 5a270791 | 4 | a flood with flapping partitions, all killed after the close, random faults, and none, with the search for secrets |
+
+These clusters had 3 or 4 validators, and a flood at most 12,000 entries. The metrics showed that lanes passed entries on. On a day without liars, one validator's `closed` was taken as final.
+No shard ran out of room, so only `RoomTest` and its neighbours cover those rules.
+
+The last day of random faults had its result 30.6 s after the close. Five of its 8 processes had been killed, and their JVMs took 18 to 30 s to start, on four cores that they shared with another cluster.
+Both shards had a quorum again 20.5 s after the close, so the result took 10 s from there. That schedule counts from the close even when it takes the quorum away. The day was not run again.
+
+One process archived and unarchived 12 times under readers, with either side killed and a peer refilling, and lost no row. A full shelf and a nearly full store gave clear errors. With 49 rewrites of the stores
+during bidding, and then every process killed, all 50,176 receipts had their rows. In a confidential auction, revoked keys, suspended accounts and stale passes read nothing, and no mix of slots gave a rival's row.
+
+1. **A validator could call a revealed row excluded,** if an archive deleted the rows during a read of grouped fates. Only the read of a single fate looked at the archive's mark afterwards.
+   A client needs 2q-n such words. d1b9ae7c puts fates and pages behind one guard.
+2. **A start could delete a cancelled auction,** if `unarchive` had failed and the running process had then copied the auction from its peers. This was found by reading, and shown in `StoreTest`.
+
+Some alarms were again the checker's own: a doctored allowance that broke no rule, malformed entries in the first run of rewrites, and a spy that still expected members without ciphertexts.
+
+Every changed test up to c961cbb5 was read again. Those that are not listed here are as strict as before, or follow a rule that was changed on purpose.
+
+| test | what became less strict |
+| --- | --- |
+| `EntryQueueTest` | It was deleted, and nothing tested the wait for a batch that remained. `OverloadTest` now does |
+| `TimelyReceiptsTest` | A slow lane no longer had to hold back one of its first 20 bids. That is restored |
+| `AdmissionTest` | A lane without votes sends new clients elsewhere after 5 s, not 1.5 s. That is the new design |
+| `LastMomentsTest` | The test of a stalled bid now passes because the bid is held. One that is turned away still loses its place, which `OverloadTest` lists |
+| `PlantedBugTest` | All 76 bugs remain, with the same symptoms. Most are now caught on scripted days, so it no longer shows that random days reach them |
