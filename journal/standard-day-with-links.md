@@ -77,3 +77,4 @@ The next runs should find the cause of the worse rush: this day with `--no-links
 
 That second run is a question for separate machines: **is the rush worse when the load has cores of its own?** One machine cannot say, because the day fills it.
 The smallest cluster that can is the one of the headline figures, with 21 four-core validators 20 ms apart and 14 such machines for the load.
+[The tail of the rush](the-tail.md) has the answer.
