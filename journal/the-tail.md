@@ -46,7 +46,7 @@ The client's own window was left alone. Its sockets offer only `SO_RCVBUF`, whic
 ## Wrong guesses, and what lost
 
 - **Waves were not the cause.** With them switched every 5 s, the median was 93 ms against 78, and the machines were 30.0% busy against 32.5%. Apart from bursts, 106 bids took over 200 ms with waves and 127 without. They stay.
-- **A validator that has just lagged sends hurried clients elsewhere for 3 s** (c5ee2cc4). One stalling machine caused two thirds of the other slow bids on the first day. But with the rule switched every 10 s, the bids
+- **A validator that has just lagged sends hurried clients elsewhere for 3 s** (c5ee2cc4). One stalling machine caused about two thirds of the other slow bids on the first day. But with the rule switched every 10 s, the bids
   over 200 ms were 114 against 119 on one day, and 310 against 286 on the next. It is left out.
 - **Only the slowest validator refuses a first request** (b667162a). With 7 gone, half of all requests bounced between validators that were equally slow. The rule cut that by a third, and the rush wait was
   1,196 ms against 905. It is left out.
