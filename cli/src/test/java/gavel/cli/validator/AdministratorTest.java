@@ -99,9 +99,13 @@ class AdministratorTest {
         KeyFile.write(Files.createDirectory(folder.resolve("anna")).resolve("key-1.json"), ANNA);
         admin.ok("account create anna --dir @anna");
         String show = "account show --account @anna --cluster @1/a/cluster.json";
-        assertThat(admin.ok(show)).doesNotContain("handed over");
+        Administrator.Ran before = admin.gavel(show);
+        assertThat(before.exit()).isZero();
+        assertThat(before.text() + before.notes()).doesNotContain("handed over");
         Cluster second = succeed();
-        assertThat(admin.ok(show)).contains("handed over to cluster " + second.id());
+        Administrator.Ran after = admin.gavel(show);
+        assertThat(after.exit()).isZero();
+        assertThat(after.notes()).contains("handed over to cluster " + second.id());
         Client next = connect(second);
         assertThat(next.reader().account("anna", ANNA).join().balance().free()).isEqualTo(new Money(50_000 - BIDS));
         assertThat(rows(next.reader(), holdAuction(next, "tuesday"))).hasSize(BIDS);
