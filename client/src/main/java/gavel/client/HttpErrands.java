@@ -62,10 +62,11 @@ final class HttpErrands implements Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, boolean isFirst, Listener listener) {
         Link link = links.to(validator);
+        String haste = withinNs == 0 ? "" : "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000) + (isFirst ? "&first=1" : "");
         link.submit(
-                Call.post(withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries)
+                Call.post(url + haste, entries)
                         .answeredIn(mostBytes(entries.length / Entries.SIZE)),
                 listener::onNotice,
                 reply -> read(reply, listener),

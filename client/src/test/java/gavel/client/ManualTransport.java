@@ -158,7 +158,7 @@ final class ManualTransport implements Transport, Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, boolean isFirst, Listener listener) {
         var _ = after(ONE_WAY_NS, () -> {
             requests.add(new Request(nowMs(), validator, new Entries(entries)));
             if (keeps.test(requests.getLast())) {

@@ -240,6 +240,11 @@ public final class Validator {
         return self.strain().receiptsTakeNs();
     }
 
+    /** The part of that wait which another validator might not have. For any thread. */
+    public long ownDelayNs() {
+        return self.strain().ownDelayNs();
+    }
+
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */
     public void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
         intake.submit(auction, entries, sender, reply);

@@ -22,11 +22,11 @@ final class Convoy implements Errands.Listener {
         return entries;
     }
 
-    void submit(Errands errands, int validator, long withinNs) {
+    void submit(Errands errands, int validator, long withinNs, boolean isFirst) {
         parts.sort(Comparator.comparingLong(Part::turn));
         List<Parcel> parcels = new ArrayList<>(entries);
         parts.forEach(part -> parcels.addAll(part.parcels()));
-        errands.submit(validator, Parcel.bytes(parcels), withinNs, this);
+        errands.submit(validator, Parcel.bytes(parcels), withinNs, isFirst, this);
     }
 
     @Override

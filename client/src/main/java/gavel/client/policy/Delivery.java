@@ -112,7 +112,7 @@ public final class Delivery {
                 if (withinNs == 0 && !burst) {
                     routes.backlog.fill(convoy, errands, next.get());
                 }
-                convoy.submit(errands, next.get().validator, withinNs);
+                convoy.submit(errands, next.get().validator, withinNs, waves == 1);
             } else if (sent == 0) {
                 return false;
             }
@@ -130,7 +130,7 @@ public final class Delivery {
                         Convoy convoy = new Convoy();
                         // It is in no wave, so nothing waits for its answer.
                         board(convoy, route, 0, false);
-                        convoy.submit(errands, route.validator, 0);
+                        convoy.submit(errands, route.validator, 0, false);
                     });
         }
     }

@@ -35,8 +35,9 @@ public interface Errands {
      * Sends on a connection that is open, or as soon as one that is being dialled is.
      *
      * @param withinNs unless it is 0, a validator whose receipts now take longer says at once that it is busy
+     * @param isFirst whether no other has the entries. It then says so only if others may be quicker, since one must take them
      */
-    void submit(int validator, byte[] entries, long withinNs, Listener listener);
+    void submit(int validator, byte[] entries, long withinNs, boolean isFirst, Listener listener);
 
     /** Says whether all are valid. */
     void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then);

@@ -23,6 +23,7 @@ import gavel.core.lane.Replica;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
 import gavel.core.lane.TickInbox;
+import gavel.core.lane.Ticker;
 import gavel.core.lane.Voter;
 import gavel.core.lane.Vouchers;
 import gavel.core.legacy.OldDeposits;
@@ -120,7 +121,7 @@ public final class Lanes {
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
         this.inbox = new TickInbox(self, auction.get(), replica, allowances);
-        this.pace = new Pace(self, replica);
+        this.pace = new Pace(self, replica, this::ticker);
         this.receipts = new Receipts(self, replica, pace, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
@@ -421,6 +422,10 @@ public final class Lanes {
             checker.advance();
         }
         ticks.wake();
+    }
+
+    private Ticker ticker() {
+        return ticks.ticker();
     }
 
     private void beforeAskingAcks(Held batch) {

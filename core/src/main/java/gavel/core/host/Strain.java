@@ -8,6 +8,7 @@ public final class Strain {
     private final Liveness liveness;
     private long unackedNs;
     private volatile long receiptsTakeNs;
+    private volatile boolean isEveryones;
     private volatile long queuedNs;
 
     Strain(Cluster cluster, Liveness liveness) {
@@ -19,8 +20,10 @@ public final class Strain {
      * For an auction's {@code Pace} alone.
      *
      * @param unackedNs how long the oldest batch of its own lane has waited for its receipts
+     * @param isEveryones whether every lane must be as slow
      */
-    public void report(long unackedNs, long receiptsTakeNs) {
+    public void report(long unackedNs, long receiptsTakeNs, boolean isEveryones) {
+        this.isEveryones = isEveryones;
         this.unackedNs = unackedNs;
         this.receiptsTakeNs = receiptsTakeNs;
     }
@@ -33,6 +36,11 @@ public final class Strain {
     /** About how long an entry now waits for a place in its own lane, and then for its receipt. For any thread. */
     public long receiptsTakeNs() {
         return queuedNs + receiptsTakeNs;
+    }
+
+    /** The part of that wait which a client might be spared at another validator. For any thread. */
+    public long ownDelayNs() {
+        return isEveryones ? queuedNs : receiptsTakeNs();
     }
 
     /**

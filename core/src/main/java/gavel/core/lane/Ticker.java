@@ -51,6 +51,9 @@ public final class Ticker {
     private long alarmNs;
     private boolean alarmSet;
 
+    /** A bit for each of its latest ticks, set if that left when the rest of a quorum's had already arrived. */
+    private int lateTicks;
+
     public Ticker(Self self, Steps steps) {
         this.self = self;
         this.steps = steps;
@@ -74,6 +77,19 @@ public final class Ticker {
         }
     }
 
+    /**
+     * Whether it is the others that set the pace. It is not if this process is the one that a bare quorum waits for, or if a
+     * quorum goes on without it.
+     */
+    public boolean keepsUp() {
+        return Integer.bitCount(lateTicks & 0xff) < 3 && quorumsNumber() <= ownNumber();
+    }
+
+    /** The tick that a quorum has reached, with this process or without it. */
+    public long quorumsNumber() {
+        return reachedBy(self.cluster().quorum());
+    }
+
     public boolean isIdle() {
         return state == State.IDLE;
     }
@@ -83,6 +99,7 @@ public final class Ticker {
         sent.ifPresent(number -> {
             numbers[self.validator() - 1] = number;
             spokeNs = beganNs;
+            lateTicks = (lateTicks << 1) | (shortOfQuorum() <= 0 ? 1 : 0);
         });
         state = State.IDLE;
         advance();
@@ -133,11 +150,13 @@ public final class Ticker {
 
     /** One past what a quorum has reached. It skips ahead only to what 2q - n have, so liars cannot run away with it. */
     private long nextNumber() {
+        return Math.max(quorumsNumber() + 1, reachedBy(self.cluster().overlap()));
+    }
+
+    private long reachedBy(int validators) {
         long[] sorted = numbers.clone();
         Arrays.sort(sorted);
-        return Math.max(
-                sorted[sorted.length - self.cluster().quorum()] + 1,
-                sorted[sorted.length - self.cluster().overlap()]);
+        return sorted[sorted.length - validators];
     }
 
     /** How many more validators must reach this process's number before it can go past it. */

@@ -6,8 +6,10 @@ import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.lane.Replica;
 import gavel.core.lane.RunningMedian;
+import gavel.core.lane.Ticker;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 
 /**
  * Judges how well receipts are flowing, from the batches of this process's own lane, and so when to shed load. {@link
@@ -41,11 +43,16 @@ public final class Pace {
      * A batch of this process's own lane that awaits its receipts.
      *
      * @param wasAlone whether no earlier one did when it left
+     * @param tick the quorum's tick when it left
      */
-    record Flight(Held batch, long sinceNs, boolean wasAlone) {}
+    record Flight(Held batch, long sinceNs, boolean wasAlone, long tick) {}
+
+    /** A receipt takes three ticks, or five if the voters miss the aim. */
+    private static final int MOST_TICKS_FOR_A_RECEIPT = 5;
 
     private final Self self;
     private final Replica replica;
+    private final Supplier<Ticker> ticker;
 
     /** Oldest first. */
     private final Deque<Flight> out = new ArrayDeque<>();
@@ -62,8 +69,9 @@ public final class Pace {
     private long lookedNs;
     private long resumedNs;
 
-    public Pace(Self self, Replica replica) {
+    public Pace(Self self, Replica replica, Supplier<Ticker> ticker) {
         this.self = self;
+        this.ticker = ticker;
         this.replica = replica;
         this.latestReceiptNs = self.host().monotonicNs();
         this.resumedNs = latestReceiptNs - Timer.PAUSE.ns();
@@ -89,7 +97,7 @@ public final class Pace {
     }
 
     Flight onProposed(Held batch, long nowNs) {
-        Flight flight = new Flight(batch, nowNs, out.isEmpty());
+        Flight flight = new Flight(batch, nowNs, out.isEmpty(), ticker.get().quorumsNumber());
         out.addLast(flight);
         return flight;
     }
@@ -127,7 +135,7 @@ public final class Pace {
         // A lane that has turned clients away is soon empty, and no quicker for that.
         boolean isRecent = nowNs - latestReceiptNs < Math.min(latestTookNs, Timer.STALL.ns());
         long latestNs = isBidding && isRecent ? latestTookNs : 0;
-        self.strain().report(oldestNs, Math.max(oldestNs, latestNs));
+        self.strain().report(oldestNs, Math.max(oldestNs, latestNs), waitsForOthers());
         looking = anyoneWaits || latestNs > 0;
         return looking;
     }
@@ -181,6 +189,13 @@ public final class Pace {
     /** Whether it has been stalled for so long that clients had better try another lane. */
     public boolean isStuck() {
         return oldestAgeNs() >= Timer.RECEIPT_WAIT.ns();
+    }
+
+    /** Whether every lane must be as slow as this one: it keeps up, it hears a quorum, and that quorum hears it. */
+    private boolean waitsForOthers() {
+        return ticker.get().keepsUp()
+                && !isQuiet()
+                && (out.isEmpty() || ticker.get().quorumsNumber() - out.getFirst().tick() <= MOST_TICKS_FOR_A_RECEIPT);
     }
 
     private long oldestAgeNs() {

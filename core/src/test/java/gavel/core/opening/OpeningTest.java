@@ -235,13 +235,13 @@ class OpeningTest {
 
     @Test
     void anIdleMachineWhoseReceiptsAreSlowDoesNoShareWorkInTheLastSeconds() {
-        all.living().forEach(member -> member.self.strain().report(ofMillis(300).toNanos(), 0));
+        all.living().forEach(member -> member.self.strain().report(ofMillis(300).toNanos(), 0, false));
         all.tamper = sent -> sent.message() instanceof Ask ? null : sent;
         all.agenda.runFor(Day.CLOSE.minusMillis(4_900));
         all.tamper = sent -> sent;
         all.agenda.runFor(ofSeconds(4));
         assertThat(all.sent(Shared.class)).isEmpty();
-        all.living().forEach(member -> member.self.strain().report(0, 0));
+        all.living().forEach(member -> member.self.strain().report(0, 0, false));
         all.agenda.runFor(ofMillis(300));
         assertThat(all.sent(Shared.class)).isNotEmpty();
     }

@@ -11,6 +11,8 @@ import gavel.core.bidding.Bench;
 import gavel.core.lane.Held;
 import gavel.core.lane.Replica;
 import gavel.protocol.lane.Batch;
+import gavel.core.lane.Ticker;
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,14 @@ import org.junit.jupiter.api.Test;
 /** Each of the transitions in {@link Pace}'s table. */
 class PaceTest {
     private final Bench bench = new Bench();
-    private final Pace pace = new Pace(bench.self, new Replica(bench.self, AUCTION, bench.heap));
+    private final Ticker ticker = new Ticker(bench.self, new Ticker.Steps() {
+        @Override
+        public void prepare() {}
+
+        @Override
+        public void tick(long number) {}
+    });
+    private final Pace pace = new Pace(bench.self, new Replica(bench.self, AUCTION, bench.heap), () -> ticker);
 
     @Test
     void aLaneStallsOnItsOldestBatchAndFlowsWithItsReceipts() {
@@ -86,6 +95,49 @@ class PaceTest {
 
         assertThat(pace.endLook(bench.host.monotonicNs(), false, false)).isFalse();
         assertThat(bench.self.strain().isHigh()).isFalse();
+    }
+
+    @Test
+    void aProcessThatWaitsForTheOthersTicksHasNoDelayOfItsOwn() {
+        propose();
+        for (long tick = 1; tick <= 3; tick++) {
+            ticker.finish(OptionalLong.of(tick));
+            peersTick(tick);
+        }
+        assertThat(ownDelayAfter(210)).isZero();
+
+        bench.inEarshot = List.of();
+        assertThat(ownDelayAfter(100)).as("unless it no longer hears them").hasMillis(310);
+    }
+
+    @Test
+    void theOneThatTheyWaitForHas() {
+        propose();
+        for (long tick = 1; tick <= 3; tick++) {
+            peersTick(tick);
+            ticker.finish(OptionalLong.of(tick));
+        }
+        assertThat(ownDelayAfter(210)).hasMillis(210);
+    }
+
+    @Test
+    void soHasOneWhoseBatchTheyTickPast() {
+        propose();
+        for (long tick = 1; tick <= 6; tick++) {
+            ticker.finish(OptionalLong.of(tick));
+            peersTick(tick);
+        }
+        assertThat(ownDelayAfter(210)).hasMillis(210);
+    }
+
+    private void peersTick(long number) {
+        Bench.PEERS.forEach(peer -> ticker.heard(peer, number));
+    }
+
+    private Duration ownDelayAfter(long ms) {
+        bench.run(ms);
+        pace.endLook(bench.host.monotonicNs(), true, true);
+        return Duration.ofNanos(bench.self.strain().ownDelayNs());
     }
 
     private Pace.Flight propose() {

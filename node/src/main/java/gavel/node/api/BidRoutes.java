@@ -53,6 +53,7 @@ final class BidRoutes {
     void submit(Request request) {
         Digest auction = request.auction();
         Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
+        boolean isFirst = withinMs.isPresent() && request.number("first", 1).orElse(0) == 1;
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
             long arrivedNs = System.nanoTime();
@@ -62,7 +63,7 @@ final class BidRoutes {
             metrics.received(entries.count());
             Consumer<Answers> reply =
                     answers -> answer(request, entries, abridged ? answers.abridged() : answers, arrivedNs);
-            if (withinMs.isPresent() && expectedMs() > withinMs.get()) {
+            if (withinMs.isPresent() && expectedMs(isFirst) > withinMs.get()) {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));
             } else if (entryQueue.offer(
@@ -96,9 +97,10 @@ final class BidRoutes {
     }
 
     /** A core that is behind is so both when it takes the entries and when it gives their receipts. */
-    private long expectedMs() {
+    private long expectedMs(boolean ownPartOnly) {
+        long laneNs = ownPartOnly ? backend.validator().ownDelayNs() : backend.validator().receiptsTakeNs();
         return TimeUnit.NANOSECONDS.toMillis(
-                2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
+                2 * entryQueue.behindNs() + laneNs);
     }
 
     private static Answers busy(int count) {

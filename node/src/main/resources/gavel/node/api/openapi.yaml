@@ -114,6 +114,10 @@ paths:
             Asks for a notice. The reply's head is then sent, with this header, as soon as the validator has the
             entries, and its body follows. If a notice is late, this validator may be dead. It proves nothing.
           schema: {type: string, enum: ["1"]}
+        - name: first
+          in: query
+          description: With 1, no other validator has these entries, so `withinMs` leaves out any wait that all validators share.
+          schema: {type: integer, minimum: 0, maximum: 1}
         - name: abridged
           in: query
           description: With 1, a path leaves out its highest siblings where the answer before it has the same.

@@ -117,7 +117,7 @@ final class Bidding implements SimulatedClient.Front {
     }
 
     @Override
-    public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
+    public void submit(Machine door, Entries entries, long withinNs, boolean isFirst, Sender sender, Consumer<Answers> reply) {
         List<Bid> bids = IntStream.range(0, entries.count())
                 .mapToObj(i -> Objects.requireNonNull(byLeaf.get(entries.leaf(i))))
                 .toList();

@@ -54,7 +54,7 @@ final class SimulatedClient implements Transport, Errands {
         void serve(Machine door, Job job, Consumer<Validator> action);
 
         /** Gives entries to the process that has been served them, with {@link Errands#submit}'s condition. */
-        void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply);
+        void submit(Machine door, Entries entries, long withinNs, boolean isFirst, Sender sender, Consumer<Answers> reply);
 
         boolean isValid(CertifiedHeader certificate);
     }
@@ -229,7 +229,7 @@ final class SimulatedClient implements Transport, Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, boolean isFirst, Listener listener) {
         Connection connection = to(validator);
         AtomicBoolean answered = new AtomicBoolean();
         Runnable notice = () -> connection.tell(() -> {
@@ -243,6 +243,7 @@ final class SimulatedClient implements Transport, Errands {
                         connection.door,
                         new Entries(entries),
                         withinNs,
+ isFirst,
                         new Sender(connectionId, true, notice, 0),
                         answers -> reply.accept(() -> {
                             answered.set(true);

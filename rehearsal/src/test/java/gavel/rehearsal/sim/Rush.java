@@ -294,7 +294,7 @@ final class Rush implements SimulatedClient.Front {
     }
 
     @Override
-    public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
+    public void submit(Machine door, Entries entries, long withinNs, boolean isFirst, Sender sender, Consumer<Answers> reply) {
         Validator validator = door.validator().orElseThrow();
         if (sitters.containsKey(door)) {
             IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
@@ -302,7 +302,7 @@ final class Rush implements SimulatedClient.Front {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
         } else if (withoutRoom.contains(door)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.NO_ROOM)));
-        } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
+        } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && (isFirst ? validator.ownDelayNs() : validator.receiptsTakeNs()) > withinNs)) {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
