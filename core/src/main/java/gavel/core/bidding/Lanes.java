@@ -120,7 +120,7 @@ public final class Lanes {
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
         this.inbox = new TickInbox(self, auction.get(), replica, allowances);
-        this.pace = new Pace(self, replica);
+        this.pace = new Pace(self, replica, this::quorumsTick);
         this.receipts = new Receipts(self, replica, pace, listing.closeNs(), this::beforeAskingAcks);
         this.repair = new Repair(self, replica, inbox, this::onFetched);
         this.inheritance = new Inheritance(self, replica, repair);
@@ -421,6 +421,10 @@ public final class Lanes {
             checker.advance();
         }
         ticks.wake();
+    }
+
+    private long quorumsTick() {
+        return ticks.ticker().quorumsNumber();
     }
 
     private void beforeAskingAcks(Held batch) {

@@ -79,6 +79,11 @@ public enum Timer {
     FIRST_NOTICE(ofMillis(80)),
     /** When it is told again. */
     SECOND_NOTICE(ofMillis(130)),
+    /**
+     * How long a process that has lagged behind its peers sends hurried clients elsewhere, since a machine that has just
+     * stalled is likely to stall again.
+     */
+    LAG_MEMORY(ofSeconds(3)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
     /**

@@ -74,6 +74,11 @@ public final class Ticker {
         }
     }
 
+    /** The tick that a quorum has reached, with this process or without it. */
+    public long quorumsNumber() {
+        return reachedBy(self.cluster().quorum());
+    }
+
     public boolean isIdle() {
         return state == State.IDLE;
     }
@@ -133,11 +138,13 @@ public final class Ticker {
 
     /** One past what a quorum has reached. It skips ahead only to what 2q - n have, so liars cannot run away with it. */
     private long nextNumber() {
+        return Math.max(quorumsNumber() + 1, reachedBy(self.cluster().overlap()));
+    }
+
+    private long reachedBy(int validators) {
         long[] sorted = numbers.clone();
         Arrays.sort(sorted);
-        return Math.max(
-                sorted[sorted.length - self.cluster().quorum()] + 1,
-                sorted[sorted.length - self.cluster().overlap()]);
+        return sorted[sorted.length - validators];
     }
 
     /** How many more validators must reach this process's number before it can go past it. */

@@ -8,6 +8,7 @@ import gavel.core.lane.Replica;
 import gavel.core.lane.RunningMedian;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * Judges how well receipts are flowing, from the batches of this process's own lane, and so when to shed load. {@link
@@ -41,11 +42,16 @@ public final class Pace {
      * A batch of this process's own lane that awaits its receipts.
      *
      * @param wasAlone whether no earlier one did when it left
+     * @param tick the quorum's tick when it left
      */
-    record Flight(Held batch, long sinceNs, boolean wasAlone) {}
+    record Flight(Held batch, long sinceNs, boolean wasAlone, long tick) {}
+
+    /** A receipt takes three ticks, or five if the voters miss the aim. */
+    private static final int MOST_TICKS_FOR_A_RECEIPT = 5;
 
     private final Self self;
     private final Replica replica;
+    private final LongSupplier quorumsTick;
 
     /** Oldest first. */
     private final Deque<Flight> out = new ArrayDeque<>();
@@ -56,14 +62,20 @@ public final class Pace {
     private long aloneTookNs;
     private long syncNs;
 
+    /** The longest recent wait for which this process alone was to blame, and when it last had one. */
+    private long lagNs;
+
+    private long laggedAtNs;
+
     /** While looks are due, a late one shows that the process has stood still. */
     private boolean looking;
 
     private long lookedNs;
     private long resumedNs;
 
-    public Pace(Self self, Replica replica) {
+    public Pace(Self self, Replica replica, LongSupplier quorumsTick) {
         this.self = self;
+        this.quorumsTick = quorumsTick;
         this.replica = replica;
         this.latestReceiptNs = self.host().monotonicNs();
         this.resumedNs = latestReceiptNs - Timer.PAUSE.ns();
@@ -89,7 +101,7 @@ public final class Pace {
     }
 
     Flight onProposed(Held batch, long nowNs) {
-        Flight flight = new Flight(batch, nowNs, out.isEmpty());
+        Flight flight = new Flight(batch, nowNs, out.isEmpty(), quorumsTick.getAsLong());
         out.addLast(flight);
         return flight;
     }
@@ -103,6 +115,7 @@ public final class Pace {
         latestReceiptNs = self.host().monotonicNs();
         latestTookNs = latestReceiptNs - flight.sinceNs();
         tookNs.add(latestTookNs);
+        noteLag(flight, latestReceiptNs);
         aloneTookNs = flight.wasAlone() ? latestTookNs : aloneTookNs;
     }
 
@@ -126,7 +139,10 @@ public final class Pace {
         long oldestNs = isBidding ? oldestAgeNs() : 0;
         // A lane that has turned clients away is soon empty, and no quicker for that.
         boolean isRecent = nowNs - latestReceiptNs < Math.min(latestTookNs, Timer.STALL.ns());
-        long latestNs = isBidding && isRecent ? latestTookNs : 0;
+        if (!out.isEmpty()) {
+            noteLag(out.getFirst(), nowNs);
+        }
+        long latestNs = isBidding ? Math.max(isRecent ? latestTookNs : 0, recentLagNs(nowNs)) : 0;
         self.strain().report(oldestNs, Math.max(oldestNs, latestNs));
         looking = anyoneWaits || latestNs > 0;
         return looking;
@@ -138,6 +154,11 @@ public final class Pace {
      */
     long patienceNs() {
         return Math.max(usualNs(), oldestAgeNs()) * 3 / 2;
+    }
+
+    /** Whether the others have ticked on while its oldest batch waits. Its clients would then be served sooner elsewhere. */
+    boolean lags() {
+        return !out.isEmpty() && lags(out.getFirst());
     }
 
     /** Whether less than a quorum has been heard in the usual wait. */
@@ -181,6 +202,22 @@ public final class Pace {
     /** Whether it has been stalled for so long that clients had better try another lane. */
     public boolean isStuck() {
         return oldestAgeNs() >= Timer.RECEIPT_WAIT.ns();
+    }
+
+    private boolean lags(Flight flight) {
+        return quorumsTick.getAsLong() - flight.tick() > MOST_TICKS_FOR_A_RECEIPT;
+    }
+
+    private void noteLag(Flight flight, long nowNs) {
+        long waitNs = nowNs - flight.sinceNs();
+        if (waitNs >= recentLagNs(nowNs) && lags(flight)) {
+            lagNs = waitNs;
+            laggedAtNs = nowNs;
+        }
+    }
+
+    private long recentLagNs(long nowNs) {
+        return nowNs - laggedAtNs < Timer.LAG_MEMORY.ns() ? lagNs : 0;
     }
 
     private long oldestAgeNs() {

@@ -325,6 +325,7 @@ public final class Receipts {
         // Peers whose clocks differ may ack different stamps and fall silent. They are asked before that looks like a
         // cut-off.
         boolean quiet = pace.isQuiet();
+        boolean lags = pace.lags();
         List<LaneMessage.Height> unacked = new ArrayList<>();
         for (Wait wait : List.copyOf(waits.values())) {
             if (wait.ballots.values().stream().anyMatch(counter::isCounting)) {
@@ -349,7 +350,9 @@ public final class Receipts {
                     beforeAsking.accept(wait.batch);
                 }
             }
+            if (!lags) {
             wait.waiters.forEach(waiter -> waiter.seat().request().waitsForAcks(nowNs));
+            }
             leaving.forEach(waiter -> waiter.onMiss().accept(miss.orElseThrow()));
             spent.forEach(waiter -> waiter.onMiss().accept(Miss.STALLED));
         }

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Each of the transitions in {@link Pace}'s table. */
 class PaceTest {
     private final Bench bench = new Bench();
-    private final Pace pace = new Pace(bench.self, new Replica(bench.self, AUCTION, bench.heap));
+    private final Pace pace = new Pace(bench.self, new Replica(bench.self, AUCTION, bench.heap), () -> this.quorumsTick);
+    private long quorumsTick;
 
     @Test
     void aLaneStallsOnItsOldestBatchAndFlowsWithItsReceipts() {
@@ -86,6 +87,26 @@ class PaceTest {
 
         assertThat(pace.endLook(bench.host.monotonicNs(), false, false)).isFalse();
         assertThat(bench.self.strain().isHigh()).isFalse();
+    }
+
+    @Test
+    void aSlowReceiptIsRememberedOnlyIfTheOthersTickedOnMeanwhile() {
+        assertThat(expectedMsASecondAfterAReceiptThatTook(3)).isZero();
+        assertThat(expectedMsASecondAfterAReceiptThatTook(12)).isEqualTo(200);
+
+        bench.run(2_000);
+        assertThat(pace.endLook(bench.host.monotonicNs(), true, false)).isFalse();
+        assertThat(bench.self.strain().receiptsTakeNs()).isZero();
+    }
+
+    private long expectedMsASecondAfterAReceiptThatTook(int ticks) {
+        Pace.Flight flight = propose();
+        bench.run(200);
+        quorumsTick += ticks;
+        acknowledge(flight);
+        bench.run(1_000);
+        pace.endLook(bench.host.monotonicNs(), true, false);
+        return Duration.ofNanos(bench.self.strain().receiptsTakeNs()).toMillis();
     }
 
     private Pace.Flight propose() {
