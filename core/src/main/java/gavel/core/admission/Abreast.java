@@ -30,6 +30,8 @@ public final class Abreast {
     private OptionalLong frontNs = OptionalLong.empty();
 
     private boolean toldOfTrouble;
+    private long leadNs = Timer.QUEUE_LEAD.ns();
+    static final String X = System.getenv().getOrDefault("X", "");
 
     public Abreast(Self self, Digest auction) {
         this.self = self;
@@ -48,7 +50,8 @@ public final class Abreast {
     }
 
     /** Tells the peers of a long wait or a halt, and once of its end. Call it in every tick. */
-    void tell(long waitedNs, boolean halted) {
+    void tell(long waitedNs, boolean halted, long receiptNs) {
+        leadNs = X.contains("free") ? 100_000_000_000L : X.contains("lead") ? Math.clamp(2 * receiptNs, Timer.QUEUE_LEAD.ns(), 4 * Timer.QUEUE_LEAD.ns()) : leadNs;
         if (isTrouble(waitedNs, halted) || toldOfTrouble) {
             self.broadcast(new LaneMessage.Queued(auction, waitedNs, halted));
         }
@@ -60,12 +63,12 @@ public final class Abreast {
 
     /** The latest arrival that this lane may take now. */
     long latestNs() {
-        return frontNs() + Timer.QUEUE_LEAD.ns();
+        return frontNs() + leadNs;
     }
 
     /** What arrived by then has been left behind. */
     long earliestNs() {
-        return frontNs() - 2 * Timer.QUEUE_LEAD.ns();
+        return frontNs() - leadNs - Timer.QUEUE_LEAD.ns();
     }
 
     /** A validator whose lane moves and is not behind, drawn at random. */

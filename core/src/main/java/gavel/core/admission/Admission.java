@@ -237,7 +237,7 @@ public final class Admission {
             }
         });
         passOnWhatIsLeftBehind();
-        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped());
+        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped(), pace.usualNs());
         return proposal.map(Proposer.Proposal::batch);
     }
 
