@@ -34,7 +34,7 @@ public final class Delivery {
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = MILLISECONDS.toNanos(2_000);
 
-    static final boolean NOPLACE = System.getenv().getOrDefault("X", "").contains("noplace");
+    static final boolean NOPLACE = "VARIANT".contains("noplace");
     final Errands errands;
     final long startNs;
     final Deadline deadline;

@@ -31,7 +31,7 @@ public final class Abreast {
 
     private boolean toldOfTrouble;
     private long leadNs = Timer.QUEUE_LEAD.ns();
-    static final String X = System.getenv().getOrDefault("X", "");
+    static final String X = "VARIANT";
 
     public Abreast(Self self, Digest auction) {
         this.self = self;
