@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
             closers.push(store::close);
             Workers workers = new Workers(Runtime.getRuntime().availableProcessors());
             closers.push(workers::close);
-            Network<Message> network = new Network<>(Message.class, site, core::arrive, this::deliver, this::renewed);
+            Network<Message> network = new Network<>(Message.class, site, core::arrive, this::deliver, this::renewed, core.loop());
             closers.push(network::close);
             this.server = new HttpsServer(site);
             closers.push(server::close);

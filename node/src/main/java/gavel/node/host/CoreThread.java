@@ -1,5 +1,9 @@
 package gavel.node.host;
 
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import gavel.node.net.Sweeps;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -35,6 +39,13 @@ public final class CoreThread implements Executor, AutoCloseable {
     private final AtomicInteger arrivalsToWake = new AtomicInteger();
 
     private final Thread thread = Thread.ofPlatform().name("core").daemon().unstarted(this::run);
+    private final Sweeps sweeps = new Sweeps(Duration.ofNanos(1_600_000));
+    private final ManualIoEventLoop loop = new ManualIoEventLoop(thread, sweeps.around(EpollIoHandler.newFactory())) {
+        @Override
+        protected boolean canBlock() {
+            return arrivalsToWake.get() > 0 && !stopped;
+        }
+    };
     private final long originNs = System.nanoTime();
     private final Consumer<Throwable> onFailure;
     private Runnable flush = () -> {};
@@ -46,6 +57,12 @@ public final class CoreThread implements Executor, AutoCloseable {
     /** Whatever an event throws goes to {@code onFailure}, and no event runs after it. */
     public CoreThread(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
+        sweeps.useWhile(thrift::isOn);
+    }
+
+    /** The links that carry no bulk are read and written on this thread. */
+    public EventLoop loop() {
+        return loop;
     }
 
     /** Starts running events. {@code flush} sends what the events since its last call have queued. */
@@ -69,7 +86,7 @@ public final class CoreThread implements Executor, AutoCloseable {
         if (!stopped) {
             events.add(event);
             if (arrivalsToWake.get() > 0 && arrivalsToWake.decrementAndGet() == 0) {
-                LockSupport.unpark(thread);
+                loop.wakeup();
             }
         }
     }
@@ -100,14 +117,14 @@ public final class CoreThread implements Executor, AutoCloseable {
     @Override
     public void close() {
         stopped = true;
-        LockSupport.unpark(thread);
+        loop.wakeup();
     }
 
     private void add(Queue<Runnable> queue, Runnable event) {
         if (!stopped) {
             queue.add(event);
             if (arrivalsToWake.getAndSet(0) > 0) {
-                LockSupport.unpark(thread);
+                loop.wakeup();
             }
         }
     }
@@ -142,6 +159,9 @@ public final class CoreThread implements Executor, AutoCloseable {
                 Runnable event = (firstEvents.isEmpty() ? events : firstEvents).poll();
                 if (event == null || nowNs - flushedNs > HOLD_NS) {
                     flush.run();
+                    if (event != null) {
+                        loop.runNow();
+                    }
                     flushedNs = nowNs;
                 }
                 if (event != null) {
@@ -163,7 +183,7 @@ public final class CoreThread implements Executor, AutoCloseable {
         boolean dozes = dozeArrivals > 1 && nowNs < dozeEndNs;
         arrivalsToWake.set(dozes ? dozeArrivals : 1);
         if (events.isEmpty() && firstEvents.isEmpty() && !stopped) {
-            LockSupport.parkNanos((dozes ? Math.min(wakeNs, dozeEndNs) : wakeNs) - nowNs);
+            loop.run(Math.clamp((dozes ? Math.min(wakeNs, dozeEndNs) : wakeNs) - nowNs, 1, 1_000_000_000L));
         }
         arrivalsToWake.set(0);
     }

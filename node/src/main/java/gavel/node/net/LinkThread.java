@@ -26,6 +26,10 @@ final class LinkThread implements Executor {
                 .next();
     }
 
+    LinkThread(EventLoop loop) {
+        this.loop = loop;
+    }
+
     EventLoop loop() {
         return loop;
     }

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import io.netty.channel.EventLoop;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.wire.MalformedException;
@@ -77,13 +78,17 @@ public final class Network<M> implements AutoCloseable {
      */
     public Network(
             Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver, Consumer<Peer> renewed) {
+        this(type, site, receiverThread, receiver, renewed, null);
+    }
+
+    public Network(Class<M> type, Site site, Executor receiverThread, BiConsumer<Peer, M> receiver, Consumer<Peer> renewed, @Nullable EventLoop shared) {
         this.type = type;
         this.site = site;
         this.receiverThread = receiverThread;
         this.bulkTurns = new SerialExecutor(receiverThread);
         this.receiver = receiver;
         this.renewed = renewed;
-        this.sockets = new Sockets(site, this::link);
+        this.sockets = new Sockets(site, this::link, shared);
         this.heavy = new HeavyFrames(sockets.thread(true));
         for (LinkThread thread : sockets.threads()) {
             thread.repeat(
@@ -128,7 +133,13 @@ public final class Network<M> implements AutoCloseable {
         for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
             due.computeIfAbsent(link.thread(), _ -> new ArrayList<>()).add(link);
         }
-        due.forEach((thread, own) -> thread.execute(() -> own.forEach(Link::flush)));
+        due.forEach((thread, own) -> {
+            if (thread.loop().inEventLoop()) {
+                own.forEach(Link::flush);
+            } else {
+                thread.execute(() -> own.forEach(Link::flush));
+            }
+        });
     }
 
     /**

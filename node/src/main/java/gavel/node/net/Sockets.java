@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import io.netty.channel.EventLoop;
 import gavel.client.net.Addresses;
 import gavel.core.host.Peer;
 import gavel.protocol.Roster;
@@ -51,7 +52,7 @@ final class Sockets implements AutoCloseable {
     private final BiFunction<Peer, Boolean, Link> links;
     private final Sweeps sweeps = new Sweeps(BETWEEN_SWEEPS);
     /** It also has each accepted connection until the hello says what that is for. */
-    private final LinkThread prompt = new LinkThread("peers", sweeps::around);
+    private final LinkThread prompt;
 
     private final LinkThread bulk = new LinkThread("peers-bulk", UnaryOperator.identity());
     private final Addresses addresses = new Addresses();
@@ -61,9 +62,10 @@ final class Sockets implements AutoCloseable {
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
 
     /** Closed by hand: an event loop that shuts down while busy can leave its channels open, and the port taken. */
-    private final ChannelGroup channels = new DefaultChannelGroup(prompt.loop(), true);
+    private final ChannelGroup channels = new DefaultChannelGroup(bulk.loop(), true);
 
-    Sockets(Site site, BiFunction<Peer, Boolean, Link> links) {
+    Sockets(Site site, BiFunction<Peer, Boolean, Link> links, @Nullable EventLoop shared) {
+        this.prompt = shared == null ? new LinkThread("peers", sweeps::around) : new LinkThread(shared);
         this.site = site;
         this.links = links;
         var keys = site.tls().keyManagers();
@@ -98,7 +100,7 @@ final class Sockets implements AutoCloseable {
     void listen() throws IOException {
         int port = site.endpoint(site.self()).peerPort();
         ChannelFuture bound = new ServerBootstrap()
-                .group(prompt.loop())
+                .group(bulk.loop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new ReceiveWindow())
@@ -121,7 +123,7 @@ final class Sockets implements AutoCloseable {
     }
 
     LinkThread acceptor() {
-        return prompt;
+        return bulk;
     }
 
     LinkThread thread(boolean forBulk) {
@@ -219,7 +221,7 @@ final class Sockets implements AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 strangers.add(channel);
-                var _ = channel.closeFuture().addListener(_ -> prompt.execute(() -> strangers.remove(channel)));
+                var _ = channel.closeFuture().addListener(_ -> bulk.execute(() -> strangers.remove(channel)));
                 if (strangers.size() > MAX_STRANGERS) {
                     var _ = strangers.removeFirst().close();
                 }

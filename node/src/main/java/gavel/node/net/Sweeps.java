@@ -36,7 +36,7 @@ public final class Sweeps {
     private final long restNs;
     private volatile BooleanSupplier wanted = () -> false;
 
-    Sweeps(Duration rest) {
+    public Sweeps(Duration rest) {
         this.restNs = rest.toNanos();
     }
 
@@ -45,7 +45,7 @@ public final class Sweeps {
         wanted = condition;
     }
 
-    IoHandlerFactory around(IoHandlerFactory sockets) {
+    public IoHandlerFactory around(IoHandlerFactory sockets) {
         return loop -> new Sweeper(sockets.newHandler(loop));
     }
 
