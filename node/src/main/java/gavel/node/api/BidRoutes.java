@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.core.host.Timer;
 import gavel.core.host.Busy;
 import gavel.core.host.Threshold;
 import gavel.core.receipt.ClientRequest;
@@ -29,6 +30,9 @@ final class BidRoutes {
     private static final Duration ENTRIES_TURN = Duration.ofMillis(6);
 
     private static final Duration LOOKUPS_TURN = Duration.ofMillis(1);
+
+    /** The port's own, and the core's two further ones. */
+    private static final int NOTICES = 3;
 
     private final Backend backend;
     private final BidMetrics metrics;
@@ -62,15 +66,20 @@ final class BidRoutes {
             metrics.received(entries.count());
             Consumer<Answers> reply =
                     answers -> answer(request, entries, abridged ? answers.abridged() : answers, arrivedNs);
-            if (withinMs.isPresent() && expectedMs() > withinMs.get()) {
+            long expectedMs = expectedMs();
+            // A request that is sure to need every notice gets them in one packet, just when time is shortest.
+            boolean isSlow = expectedMs > Timer.STRAIN.ms();
+            if (withinMs.isPresent() && expectedMs > withinMs.get()) {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));
             } else if (entryQueue.offer(
                     request.caller(),
                     entries.count(),
                     () -> backend.validator()
-                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs), reply))) {
-                request.incoming().notice();
+                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow), reply))) {
+                for (int left = isSlow ? NOTICES : 1; left > 0; left--) {
+ request.incoming().notice();
+}
             } else {
                 metrics.busy(Busy.PORT_QUEUE, entries.count());
                 reply.accept(busy(entries.count()));
@@ -83,7 +92,7 @@ final class BidRoutes {
         Duration wait = Duration.ofMillis(request.waitMs());
         slots(request, slots -> {
             requireAny(slots.size());
-            Runnable ask = () -> backend.validator().receipts(auction, slots, wait, sender(request, 0), request::reply);
+            Runnable ask = () -> backend.validator().receipts(auction, slots, wait, sender(request, 0, false), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -105,12 +114,12 @@ final class BidRoutes {
         return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
-    private static Sender sender(Request request, long waitedNs) {
+    private static Sender sender(Request request, long waitedNs, boolean hasAllNotices) {
         Incoming incoming = request.incoming();
         return new Sender(
                 request.caller().id(),
                 !request.caller().isUnknown(),
-                () -> incoming.execute(incoming::notice),
+                hasAllNotices ? () -> {} : () -> incoming.execute(incoming::notice),
                 waitedNs);
     }
 

@@ -44,9 +44,8 @@ final class Sockets implements AutoCloseable {
 
     private final Site site;
     private final BiFunction<Peer, Boolean, Link> links;
-    /** It also has each accepted connection until the hello says what that is for. */
     private final LinkThread prompt = new LinkThread("peers");
-
+    /** It also has each accepted connection until the hello says what that is for, so that no tick waits for its handshake. */
     private final LinkThread bulk = new LinkThread("peers-bulk");
     private final Addresses addresses = new Addresses();
     private final SslContext serverTls;
@@ -92,7 +91,7 @@ final class Sockets implements AutoCloseable {
     void listen() throws IOException {
         int port = site.endpoint(site.self()).peerPort();
         ChannelFuture bound = new ServerBootstrap()
-                .group(prompt.loop())
+                .group(bulk.loop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(new ReceiveWindow())
@@ -111,7 +110,7 @@ final class Sockets implements AutoCloseable {
     }
 
     LinkThread acceptor() {
-        return prompt;
+        return bulk;
     }
 
     LinkThread thread(boolean forBulk) {
@@ -209,7 +208,7 @@ final class Sockets implements AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 strangers.add(channel);
-                var _ = channel.closeFuture().addListener(_ -> prompt.execute(() -> strangers.remove(channel)));
+                var _ = channel.closeFuture().addListener(_ -> bulk.execute(() -> strangers.remove(channel)));
                 if (strangers.size() > MAX_STRANGERS) {
                     var _ = strangers.removeFirst().close();
                 }
