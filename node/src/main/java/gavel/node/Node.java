@@ -214,10 +214,10 @@ public final class Node implements AutoCloseable {
     }
 
     /** Starts a process of a new cluster that keeps nothing. */
-    public static Node inMemory(Seat seat, UnaryOperator<Host> wrap) throws IOException {
+    public static Node inMemory(Seat seat, UnaryOperator<Host> wrap, BiPredicate<Peer, Message> inbound) throws IOException {
         Database database = Database.inMemory();
         markIfNew(database, seat.site().self(), Validator::genesis);
-        return new Node(seat, database, wrap, (_, _) -> true, _ -> true);
+        return new Node(seat, database, wrap, inbound, _ -> true);
     }
 
     /**

@@ -38,6 +38,9 @@ final class PracticeCluster implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final Cluster cluster;
 
+    /** Those with this number or a higher one hear nobody, and nobody hears them. */
+    private volatile int firstSilent = VALIDATORS + 1;
+
     private PracticeCluster(BiFunction<Seat, Host, Host> wrap) throws IOException {
         List<SigningKey> identities = Stream.generate(() -> SigningKey.generate(random))
                 .limit(VALIDATORS)
@@ -66,7 +69,7 @@ final class PracticeCluster implements AutoCloseable {
                         new Seat(cluster, site, identities.get(i), keys.get(i).share());
                 ports.removeFirst().close();
                 ports.removeFirst().close();
-                nodes.add(Node.inMemory(seat, host -> wrap.apply(seat, host)));
+                nodes.add(Node.inMemory(seat, host -> wrap.apply(seat, host), (from, _) -> connects(from, site.self())));
             }
         } catch (IOException | RuntimeException e) {
             close();
@@ -93,6 +96,15 @@ final class PracticeCluster implements AutoCloseable {
 
     Cluster cluster() {
         return cluster;
+    }
+
+    /** Cuts off so many validators, and no others. */
+    void silence(int count) {
+        firstSilent = VALIDATORS + 1 - count;
+    }
+
+    private boolean connects(Peer one, Peer other) {
+        return one.equals(other) || Math.max(one.validator(), other.validator()) < firstSilent;
     }
 
     List<Node> nodes() {

@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 /**
  * The exchange and the traders of the practice auctions. The JVM throws compiled code away when it takes a branch for
  * the first time, so they do a little of all that a real day has: bursts, ties, changes, withdrawals, reads,
- * resends, forgeries and late bids.
+ * copies, resends, forgeries and late bids.
  */
 final class PracticeMarket implements AutoCloseable {
     /** Code that runs once for each account or lot at a close is compiled only after some thousands of them. */
@@ -233,6 +233,9 @@ final class PracticeMarket implements AutoCloseable {
                         (receipt, at) -> linker.acknowledged(sent.get(at), receipt));
                 if (oneIn(50)) {
                     send(auction, anyOf(biddings), sealed.only(dice.nextInt(end)), (_, _) -> {});
+                }
+                if (oneIn(20)) {
+                    send(auction, anyOf(biddings), sealed.only(end - 1), (_, _) -> {});
                 }
                 if (oneIn(REQUESTS_PER_NEWCOMER)) {
                     replaceNewcomer();

@@ -149,13 +149,27 @@ public final class WarmUp implements AutoCloseable {
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
             market.enrol();
             market.holdSmall("first");
-            market.tradeWhile(() -> market.acknowledged() < FEWEST_REQUESTS && wantsMore(market, startNs));
+            long tradingNs = System.nanoTime();
+            market.tradeWhile(() -> {
+                cluster.silence(silentAfter(Duration.ofNanos(System.nanoTime() - tradingNs)));
+                return market.acknowledged() < FEWEST_REQUESTS && wantsMore(market, startNs);
+            });
+            cluster.silence(0);
             int round = 0;
             do {
                 market.holdFull("full-" + ++round);
             } while (wantsMore(market, startNs));
             return market.acknowledged();
         }
+    }
+
+    /**
+     * One validator vanishes for long enough to be missed, and for a moment the quorum too. The first real failure would
+     * otherwise make the JVM throw away much of the rush's code.
+     */
+    private static int silentAfter(Duration trading) {
+        long ms = trading.toMillis();
+        return ms < 500 || ms >= 1_700 ? 0 : ms < 800 ? 2 : 1;
     }
 
     private static boolean wantsMore(PracticeMarket market, long startNs) {
