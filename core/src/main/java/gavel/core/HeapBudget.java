@@ -36,7 +36,7 @@ final class HeapBudget {
         for (AuctionRun run : runs) {
             weight += IntStream.rangeClosed(1, self.cluster().size())
                     .map(run.lanes()::taken)
-                    .sum();
+                    .sum() - run.lanes().unfiled();
         }
         long heapBytes = self.host().heapBytes();
         self.heapSpace()

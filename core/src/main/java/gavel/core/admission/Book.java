@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.protocol.lane.CheckedBatch;
 import static gavel.core.admission.LineTops.NONE;
 import static gavel.core.admission.LineTops.WITHDRAWN;
 
@@ -127,7 +128,14 @@ public final class Book implements DepositCounter {
                 Math.max(0, depositCents(entries, index) - heldCents(line)));
     }
 
-    @Override
+    @Override public void prefetch(CheckedBatch checked, int from, int to) {
+Entries entries = checked.batch().entries();
+slots.prefetch(from, to, checked::slot);
+keys.prefetch(entries, from, to);
+lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keys.find(entries.key(i)), entries.lot(i)));
+}
+
+@Override
     public void count(Digest slot, Entries entries, int index) {
         enter(slot, entries, index, true);
     }

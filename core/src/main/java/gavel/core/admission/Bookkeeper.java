@@ -107,7 +107,7 @@ public final class Bookkeeper {
     }
 
     private void enter(CheckedBatch checked, int from, int to) {
-        Entries entries = checked.batch().entries();
+        Entries entries = checked.batch().entries(); counter.prefetch(checked, from, to);
         for (int i = from; i < to; i++) {
             if (checked.wellSigned().get(i)) {
                 Digest slot = checked.slot(i);

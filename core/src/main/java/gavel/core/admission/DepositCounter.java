@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.protocol.lane.CheckedBatch;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
@@ -13,7 +14,10 @@ public interface DepositCounter {
     /** Above any balance, and far enough below overflow that several auctions' sums can be added up. */
     long MAX_HELD_CENTS = 1L << 55;
 
-    /** Counts an entry that will be in the cut. */
+    /** Says that these entries are about to be counted, which is then quicker. */
+default void prefetch(CheckedBatch checked, int from, int to) {}
+
+/** Counts an entry that will be in the cut. */
     void count(Digest slot, Entries entries, int index);
 
     /** The same for one that the cut may leave out. */

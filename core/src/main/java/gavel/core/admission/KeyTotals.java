@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.protocol.bid.Entries;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
@@ -34,15 +35,17 @@ final class KeyTotals {
 
     /** The key's number, which it gets now if it has none. */
     int add(VerifyingKey key) {
-        return table.add(words(key));
+        return table.add(SlotTable.words(key));
     }
 
     /** The key's number, or {@link SlotTable#ABSENT}, whose sums are all 0. */
     int find(VerifyingKey key) {
-        return table.find(words(key));
+        return table.find(SlotTable.words(key));
     }
 
-    long get(int key, Sum sum) {
+    void prefetch(Entries entries, int from, int to) { table.prefetch(from, to, entries::keyWords); }
+
+long get(int key, Sum sum) {
         return key == SlotTable.ABSENT ? 0 : (table.get(key, sum.column) >>> sum.shift) & sum.mask;
     }
 
@@ -51,7 +54,5 @@ final class KeyTotals {
         table.set(key, sum.column, table.get(key, sum.column) + (more << sum.shift));
     }
 
-    private static Digest words(VerifyingKey key) {
-        return new Digest(key.w0(), key.w1(), key.w2(), key.w3());
-    }
+    
 }

@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import java.util.function.IntFunction;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
@@ -31,7 +32,9 @@ final class LineTops {
         this.table = new SlotTable(SET_AND_STAGED + 1, salt, overflow);
     }
 
-    int key(int line) {
+    void prefetch(int from, int to, IntFunction<Digest> lines) { table.prefetch(from, to, lines); }
+
+int key(int line) {
         return (int) table.slot(line).w2();
     }
 
@@ -45,12 +48,12 @@ final class LineTops {
 
     /** The line's number, or {@link #NONE}. */
     int find(int key, int lot, Line line) {
-        return table.find(new Digest(line.high(), line.low(), key, lot));
+        return table.find(line.of(key, lot));
     }
 
     /** The line's number, which it gets now if it has none. */
     int add(int key, int lot, Line line) {
-        return table.add(new Digest(line.high(), line.low(), key, lot));
+        return table.add(line.of(key, lot));
     }
 
     Optional<Top> top(int line) {

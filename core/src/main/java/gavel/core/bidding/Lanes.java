@@ -176,7 +176,10 @@ public final class Lanes {
         return replica.taken(owner);
     }
 
-    public int bids(int owner) {
+    /** The entries of all validators that take room, but have no rows in the tables yet. */
+public int unfiled() { return checker.behind(); }
+
+public int bids(int owner) {
         return replica.bids(owner);
     }
 

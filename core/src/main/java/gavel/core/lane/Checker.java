@@ -1,5 +1,8 @@
 package gavel.core.lane;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
@@ -103,11 +106,10 @@ public final class Checker implements FirmLanes {
         this.onChange = onChange;
     }
 
-    public void tick() {
-        long behind = replica.lanes().stream()
-                .mapToLong(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id())))
-                .sum();
-        if (behind > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
+    /** The certified entries that are not in the book yet. After a start that is nearly all. */
+public int behind() { return replica.lanes().stream().mapToInt(lane -> lane.certifiedEntries() - Opened.length(firm(lane.id()))).sum(); }
+
+public void tick() { if (behind() > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
             vouchers.ask();
         }
         advance();
@@ -155,26 +157,29 @@ public final class Checker implements FirmLanes {
         return replica.isCut() ? Host.Priority.URGENT : Host.Priority.NORMAL;
     }
 
-    private Load take() {
-        Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
-        for (Lane lane : replica.lanes()) {
-            Progress known = of(lane.id());
-            while (!load.isFull()) {
-                int number = known.started + 1;
-                Optional<StampedBatch> next = lane.firm(number);
-                boolean vouched = vouchers.cover(lane.id(), number);
-                if (next.isEmpty() || (!vouched && !awaited.getAsBoolean() && vouchers.await(lane.id(), number))) {
-                    break;
-                }
-                if (vouched) {
-                    self.host().mark(Mark.TRUSTED_SIGNATURES);
-                }
-                known.started++;
-                load.add(next.get(), vouched || wasAdmittedHere(lane.id()));
-            }
-        }
-        return load;
-    }
+    /**
+* Takes the earliest batches of all lanes. After a start that reads the disk in the order in which it was written, finds each
+* link's target before the link, and leaves the latest entries in memory.
+*/
+private Load take() {
+Load load = new Load(self.host().threshold(Threshold.CHECKER_JOB));
+Queue<StampedBatch> ready = new PriorityQueue<>(Comparator.comparingLong(StampedBatch::stampNs));
+replica.lanes().forEach(lane -> nextReady(lane.id()).ifPresent(ready::add));
+while (!load.isFull() && !ready.isEmpty()) {
+StampedBatch batch = ready.remove();
+LaneId lane = batch.header().lane();
+boolean vouched = vouchers.cover(lane, ++of(lane).started);
+if (vouched) { self.host().mark(Mark.TRUSTED_SIGNATURES); }
+load.add(batch, vouched || wasAdmittedHere(lane));
+nextReady(lane).ifPresent(ready::add);
+}
+return load;
+}
+
+private Optional<StampedBatch> nextReady(LaneId lane) {
+int number = of(lane).started + 1;
+return replica.lane(lane).firm(number).filter(_ -> vouchers.cover(lane, number) || awaited.getAsBoolean() || !vouchers.await(lane, number));
+}
 
     /** This boot's own lane has only entries that it checked on arrival. */
     private boolean wasAdmittedHere(LaneId lane) {

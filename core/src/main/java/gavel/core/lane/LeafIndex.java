@@ -1,5 +1,6 @@
 package gavel.core.lane;
 
+import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds an entry by its very bytes among all the batches that this process holds, so that a client's second copy costs
  * a lookup. It goes by the leaf and never by the slot, or a twin with a broken signature could keep a bid out. It keeps
- * 104 bits of each leaf, so it never reads an entry, and nobody can make one that passes for another's. It grows in small steps so that no insertion stalls its thread.
+ * 96 bits of each leaf, so it never reads an entry, and nobody can make one that passes for another's. 
  */
 public final class LeafIndex {
-    private static final int PART_BITS = 8;
+    
 
     /** An entry, and when its batch arrived. */
     public record Location(Held batch, int index, long arrivedNs) {}
@@ -44,10 +45,9 @@ public final class LeafIndex {
 
     private final List<Run> runs = new ArrayList<>();
 
-    /** Open addressing. A cell is 32 bits of the leaf's hash over the entry's serial number, which is never 0. */
-    private final long[][] parts = new long[1 << PART_BITS][4];
+    /** The entries' serial numbers. */
+private final Cells cells = new Cells();
 
-    private final int[] partSizes = new int[1 << PART_BITS];
     /** The runs whose entries have no cells yet. */
     private final Deque<Run> unindexed = new ArrayDeque<>();
 
@@ -111,20 +111,15 @@ public final class LeafIndex {
     }
 
     private void index(Run run, MerkleTree tree, Predicate<Held> stays) {
-        for (int i = 0; i < tree.count(); i++) {
-            Digest leaf = tree.leaf(i);
-            words.set(run.first + i, 0, leaf.w0());
-            long hash = hash(leaf);
-            int which = partOf(hash);
-            long[] part = parts[which];
-            int at = probe(part, (int) hash, leaf);
-            Location earlier = part[at] == 0 ? null : locate((int) part[at]);
-            if (earlier == null || !stays.test(earlier.batch())) {
-                partSizes[which] += part[at] == 0 ? 1 : 0;
-                part[at] = hash << Integer.SIZE | (run.first + i);
-            }
-            parts[which] = SlotTable.withRoom(part, partSizes[which]);
-        }
+        int[] hashes = SlotTable.hashes(0, tree.count(), tree::leaf, salt);
+cells.prefetch(hashes);
+for (int i = 0; i < tree.count(); i++) {
+Digest leaf = tree.leaf(i);
+words.set(run.first + i, 0, leaf.w0());
+int serial = serial(hashes[i], leaf);
+Location earlier = locate(serial);
+if (earlier == null || !stays.test(earlier.batch())) { cells.replace(hashes[i], serial, run.first + i); }
+}
     }
 
     /** Whether a batch has been let go. It may have taken the cell of an entry that an earlier batch has too. */
@@ -147,25 +142,11 @@ public final class LeafIndex {
     }
 
     public Optional<Location> find(Digest leaf) {
-        long hash = hash(leaf);
-        long[] part = parts[partOf(hash)];
-        long cell = part[probe(part, (int) hash, leaf)];
-        return Optional.ofNullable(cell == 0 ? null : locate((int) cell));
-    }
+        return Optional.ofNullable(locate(serial(SlotTable.hash(leaf, salt), leaf))); }
 
-    /** The cell that has this entry, or one that is free for it. */
-    private int probe(long[] part, int hash, Digest leaf) {
-        for (int at = hash & (part.length - 1); ; at = (at + 1) & (part.length - 1)) {
-            if (part[at] == 0) {
-                return at;
-            }
-            if ((int) (part[at] >>> Integer.SIZE) == hash && words.get((int) part[at], 0) == leaf.w0()) {
-                return at;
-            }
-        }
-    }
+private int serial(int hash, Digest leaf) { return cells.find(hash, serial -> words.get(serial, 0) == leaf.w0()); }
 
-    private @Nullable Location locate(int serial) {
+private @Nullable Location locate(int serial) { if (serial == Cells.ABSENT) { return null; }
         int low = 0;
         for (int high = runs.size() - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;
@@ -179,11 +160,5 @@ public final class LeafIndex {
         return run.isRemoved ? null : new Location(run.batch, serial - run.first, run.arrivedNs);
     }
 
-    private long hash(Digest leaf) {
-        return SlotTable.hash(leaf, salt);
-    }
-
-    private static int partOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - PART_BITS));
-    }
+    
 }

@@ -1,5 +1,6 @@
 package gavel.core.receipt;
 
+import java.util.function.IntFunction;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchHeader;
@@ -34,7 +35,9 @@ public final class SlotIndex {
         return slots.find(slot);
     }
 
-    public Digest slot(int number) {
+    public void prefetch(int from, int to, IntFunction<Digest> coming) { slots.prefetch(from, to, coming); }
+
+public Digest slot(int number) {
         return slots.slot(number);
     }
 

@@ -179,7 +179,10 @@ public record Entries(byte[] bytes) {
         return VerifyingKey.read(bytes, at(index) + offsets().key());
     }
 
-    public long depositCents(int index) {
+    /** The same, as a {@link SlotTable} takes it. */
+public Digest keyWords(int index) { return SlotTable.words(key(index)); }
+
+public long depositCents(int index) {
         return layout(bytes).depositCents(bytes, at(index));
     }
 

@@ -51,8 +51,10 @@ public record Line(long high, long low) implements Fixed, Comparable<Line> {
         return high == 0 && low > 0 && low < 1_000_000_000_000_000_000L ? OptionalLong.of(low) : OptionalLong.empty();
     }
 
-    @Override
-    public byte[] bytes() {
+    /** What names it in a table, given the number of its key there. */
+public Digest of(int key, int lot) { return new Digest(high, low, key, lot); }
+
+@Override public byte[] bytes() {
         return ByteBuffer.allocate(SIZE).putLong(high).putLong(low).array();
     }
 

@@ -10,9 +10,7 @@ public final class PagedRows {
     public interface Overflow {
         Overflow NONE = new Overflow() {};
 
-        default boolean isNeeded() {
-            return pagesToMove() > 0;
-        }
+        
 
         /** How many pages leave the heap for each that is added. */
         default int pagesToMove() {
@@ -29,7 +27,8 @@ public final class PagedRows {
 
     private final int columns;
     private final Overflow overflow;
-    private final List<LongBuffer> pages = new ArrayList<>();
+    private final Slabs slabs = new Slabs();
+private final List<LongBuffer> pages = new ArrayList<>();
 
     /** The pages before this one are in the overflow. */
     private int firstOnHeap;
@@ -42,7 +41,7 @@ public final class PagedRows {
     /** Adds rows of zeros until it has this one.  */
     public void growTo(int row) {
         while (row >> PAGE_BITS >= pages.size()) {
-            pages.add(LongBuffer.allocate(columns << PAGE_BITS));
+            pages.add(slabs.take(columns << PAGE_BITS));
             for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pages.size(); moved++) {
                 LongBuffer page = pages.get(firstOnHeap);
                 pages.set(firstOnHeap++, overflow.allocate(page.capacity()).put(page));

@@ -1,5 +1,7 @@
 package gavel.protocol.bid;
 
+import gavel.crypto.sign.VerifyingKey;
+import java.util.function.IntFunction;
 import gavel.protocol.bid.PagedRows.Overflow;
 import gavel.wire.Digest;
 import java.util.Arrays;
@@ -9,19 +11,20 @@ import java.util.Arrays;
  * object for each, and grows in small steps so that no single insertion stalls its thread.
  */
 public final class SlotTable {
-    public static final int ABSENT = -1;
+    public static final int ABSENT = Cells.ABSENT;
 
-    private static final int PART_BITS = 8;
+    
     private static final int SLOT_WORDS = 4;
 
     private final long salt;
-    private final PagedRows rows;
+    private final int lastColumn;
+private final PagedRows rows;
 
-    /** Open addressing. A cell is the hash's low 32 bits over the slot's number plus one, or 0 if it is free. */
-    private final long[][] parts = new long[1 << PART_BITS][4];
+    private final Cells cells = new Cells();
+private int size;
 
-    private final int[] partSizes = new int[1 << PART_BITS];
-    private int size;
+@SuppressWarnings("UnusedVariable") // As in Cells.
+private long prefetched;
 
     /** @param salt secret from bidders, who could otherwise grind slots that collide */
     public SlotTable(int columns, long salt) {
@@ -30,7 +33,7 @@ public final class SlotTable {
 
     public SlotTable(int columns, long salt, Overflow overflow) {
 
-        this.salt = salt;
+        this.salt = salt; this.lastColumn = SLOT_WORDS + columns - 1;
         this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
     }
 
@@ -39,11 +42,7 @@ public final class SlotTable {
     }
 
     /** The slot's number, or {@link #ABSENT}. */
-    public int find(Digest slot) {
-        long hash = hash(slot, salt);
-        long[] part = parts[partOf(hash)];
-        return (int) part[probe(part, (int) hash, slot)] - 1;
-    }
+    public int find(Digest slot) { return find(slot, hash(slot, salt)); }
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
@@ -52,25 +51,28 @@ public final class SlotTable {
 
     /** The same for a caller that does the numbering. A new slot gets {@code number}, which must be unused. */
     public int add(Digest slot, int number) {
-        long hash = hash(slot, salt);
-        int which = partOf(hash);
-        long[] part = parts[which];
-        int at = probe(part, (int) hash, slot);
-        if (part[at] != 0) {
-            return (int) part[at] - 1;
-        }
-        size++;
+        int hash = hash(slot, salt); int known = find(slot, hash); if (known != ABSENT) { return known; } size++;
         rows.growTo(number);
         rows.set(number, 0, slot.w0());
         rows.set(number, 1, slot.w1());
         rows.set(number, 2, slot.w2());
         rows.set(number, 3, slot.w3());
-        part[at] = hash << Integer.SIZE | (number + 1);
-        parts[which] = withRoom(part, ++partSizes[which]);
+        cells.add(hash, number);
         return number;
     }
 
-    public Digest slot(int number) {
+    /** See {@link Cells#prefetch}. It also fetches the rows of those that it has. */
+public void prefetch(int from, int to, IntFunction<Digest> slots) {
+int[] hashes = hashes(from, to, slots, salt);
+cells.prefetch(hashes);
+int[] numbers = new int[hashes.length];
+for (int i = 0; i < hashes.length; i++) { numbers[i] = cells.find(hashes[i], _ -> true); }
+long sum = 0;
+for (int number : numbers) { sum += number == ABSENT ? 0 : rows.get(number, 0) + rows.get(number, lastColumn); }
+prefetched = sum;
+}
+
+public Digest slot(int number) {
         return new Digest(rows.get(number, 0), rows.get(number, 1), rows.get(number, 2), rows.get(number, 3));
     }
 
@@ -82,39 +84,20 @@ public final class SlotTable {
         rows.set(number, SLOT_WORDS + column, value);
     }
 
-    private int probe(long[] part, int hash, Digest slot) {
-        for (int at = hash & (part.length - 1); ; at = (at + 1) & (part.length - 1)) {
-            long cell = part[at];
-            if (cell == 0
-                    || ((int) (cell >>> Integer.SIZE) == hash
-                            && slot((int) cell - 1).equals(slot))) {
-                return at;
-            }
-        }
-    }
+    private int find(Digest slot, int hash) { return cells.find(hash, number -> slot(number).equals(slot)); }
 
-    /**
-     * These cells, which have their hash in the upper half, or twice as many if over seven eighths are used. A search
-     * reads neighbouring cells and nothing else, so a full table costs little time, and a process has several for each entry.
-     */
-    public static long[] withRoom(long[] part, int used) {
-        if (8L * used <= 7L * part.length) {
-            return part;
-        }
-        long[] larger = new long[2 * part.length];
-        Arrays.stream(part).filter(cell -> cell != 0).forEach(cell -> {
-            int at = (int) (cell >>> Integer.SIZE) & (larger.length - 1);
-            while (larger[at] != 0) {
-                at = (at + 1) & (larger.length - 1);
-            }
-            larger[at] = cell;
-        });
-        return larger;
-    }
+/** A key in the place of a slot. */
+public static Digest words(VerifyingKey key) { return new Digest(key.w0(), key.w1(), key.w2(), key.w3()); }
+
+/** Of the slots with these indexes. */
+public static int[] hashes(int from, int to, IntFunction<Digest> slots, long salt) {
+int[] hashes = new int[to - from];
+for (int i = from; i < to; i++) { hashes[i - from] = hash(slots.apply(i), salt); }
+return hashes;
+}
 
     /** Every word counts, since a sender chooses all the bytes of some keys. */
-    public static long hash(Digest slot, long salt) {
-        return mix(mix(mix(mix(salt ^ slot.w0()) ^ slot.w1()) ^ slot.w2()) ^ slot.w3());
+    public static int hash(Digest slot, long salt) { return (int) mix(mix(mix(mix(salt ^ slot.w0()) ^ slot.w1()) ^ slot.w2()) ^ slot.w3());
     }
 
     /** SplitMix64's finisher. */
@@ -124,7 +107,5 @@ public final class SlotTable {
         return twice ^ (twice >>> 31);
     }
 
-    private static int partOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - PART_BITS));
-    }
+    
 }

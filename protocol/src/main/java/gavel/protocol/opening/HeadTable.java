@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.Cells;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -77,7 +78,8 @@ public final class HeadTable {
         Entries entries = checked.batch().entries();
         Lane lane = lane(checked.batch().header().lane());
         for (int index = 0; index < entries.count(); index++) {
-            int row = rows.add(lane);
+            if (index % Cells.AT_ONCE == 0) { keyNumbers.prefetch(index, Math.min(entries.count(), index + Cells.AT_ONCE), entries::keyWords); }
+int row = rows.add(lane);
             if (!entries.isOld() && checked.wellSigned().get(index) && entries.isSealed(index)) {
                 addSealed(row, entries, index);
             }
@@ -210,7 +212,7 @@ public final class HeadTable {
 
     private int number(VerifyingKey key) {
         int known = keyNumbers.size();
-        int number = keyNumbers.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
+        int number = keyNumbers.add(SlotTable.words(key));
         if (number == known) {
             barredKeys.set(number, isBarred.test(key));
         }

@@ -1,5 +1,7 @@
 package gavel.protocol.tally;
 
+import java.util.function.IntFunction;
+import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.bid.Precedence;
@@ -17,14 +19,12 @@ import java.util.stream.IntStream;
  * <p>The table has only hashes and slots' numbers. A line's 16 bytes are in the register.
  */
 final class Lines implements LineRules.Table {
-    private static final int PART_BITS = 8;
+    
 
     private final Register register;
 
-    /** Open addressing. A cell is the hash's low 32 bits over the number of a line's last slot plus one, or 0 if it is free. */
-    private final long[][] parts = new long[1 << PART_BITS][4];
-
-    private final int[] partSizes = new int[1 << PART_BITS];
+    /** Each line's last slot. */
+private final Cells cells = new Cells();
 
     /** By slot: the one below it, plus one. */
     private int[] below = {};
@@ -40,23 +40,19 @@ final class Lines implements LineRules.Table {
 
     /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */
     void add(int slot, Line line) {
-        long hash = hash(slot, line);
-        int which = partOf(hash);
-        long[] part = parts[which];
-        int at = cell(hash, slot, line);
-        int last = (int) part[at] - 1;
-        part[at] = hash << Integer.SIZE | (slot + 1);
+        int hash = hash(slot, line); int last = last(hash, slot, line); cells.replace(hash, last, slot);
         if (last != LineRules.NONE) {
             chain(slot, last);
             if (disordered.get(last) || overrides(last, slot)) {
                 disordered.set(slot);
             }
-        } else {
-            parts[which] = SlotTable.withRoom(part, ++partSizes[which]);
-        }
+        } 
     }
 
-    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
+    /** See {@link Cells#prefetch}. */
+void prefetch(int from, int to, IntFunction<Digest> lines) { cells.prefetch(SlotTable.hashes(from, to, lines, register.salt())); }
+
+/** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
     void putInOrder(BitSet absent) {
         disordered.andNot(overridden);
         BitSet buried = (BitSet) absent.clone();
@@ -110,29 +106,12 @@ final class Lines implements LineRules.Table {
 
     private int lastOnLineOf(int slot) {
         Line line = register.line(slot);
-        long hash = hash(slot, line);
-        return (int) parts[partOf(hash)][cell(hash, slot, line)] - 1;
+        return last(hash(slot, line), slot, line);
     }
 
-    private long hash(int slot, Line line) {
-        return SlotTable.hash(
-                new Digest(line.high(), line.low(), register.key(slot), register.lot(slot)), register.salt());
-    }
+    private int hash(int slot, Line line) { return SlotTable.hash(line.of(register.key(slot), register.lot(slot)), register.salt()); }
 
-    private static int partOf(long hash) {
-        return (int) (hash >>> (Long.SIZE - PART_BITS));
-    }
-
-    /** Where in its part the slot's line is, or would go. */
-    private int cell(long hash, int slot, Line line) {
-        long[] part = parts[partOf(hash)];
-        int at = (int) hash & (part.length - 1);
-        while (part[at] != 0
-                && !((int) (part[at] >>> Integer.SIZE) == (int) hash && isOnLine((int) part[at] - 1, slot, line))) {
-            at = (at + 1) & (part.length - 1);
-        }
-        return at;
-    }
+private int last(int hash, int slot, Line line) { return cells.find(hash, other -> isOnLine(other, slot, line)); }
 
     private void chain(int slot, int next) {
         if (slot >= below.length) {

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.bid.Cells;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -247,7 +248,8 @@ public final class Register {
         int lane = copies.number(checked.batch().header().lane());
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
-            int lot = entries.isCommit(index) ? lots() : entries.lot(index);
+            if (index % Cells.AT_ONCE == 0) { prefetch(checked, index, Math.min(entries.count(), index + Cells.AT_ONCE)); }
+int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
             int number = slots.add(slot, unused);
@@ -275,7 +277,14 @@ public final class Register {
         }
     }
 
-    private void keep(int lane, int batch, BatchBody body) {
+    private void prefetch(CheckedBatch checked, int from, int to) {
+Entries entries = checked.batch().entries();
+slots.prefetch(from, to, checked::slot);
+keyNumbers.prefetch(from, to, entries::keyWords);
+lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keyNumbers.find(entries.keyWords(i)), entries.lot(i)));
+}
+
+private void keep(int lane, int batch, BatchBody body) {
         while (entriesByLane.size() <= lane) {
             entriesByLane.add(new ArrayList<>());
         }
@@ -314,7 +323,7 @@ public final class Register {
     }
 
     private int number(VerifyingKey key) {
-        return keyNumbers.add(new Digest(key.w0(), key.w1(), key.w2(), key.w3()));
+        return keyNumbers.add(SlotTable.words(key));
     }
 
     private static int[] with(int[] values, int at, int value) {
