@@ -1,5 +1,6 @@
 package gavel.core.host;
 
+import gavel.protocol.lane.Shelf;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.BatchBody;
@@ -28,7 +29,13 @@ public final class HeapSpace implements PagedRows.Overflow {
 
     private final Host host;
     private final Deque<Kept> oldestFirst = new ArrayDeque<>();
-    private int entries;
+    private final Shelf shelf = new Shelf();
+private int entries;
+
+/** Forgotten entries, whose slabs those that stay may be keeping in memory. */
+private int forgotten;
+
+
     private int mostEntries = Integer.MAX_VALUE;
     private volatile int pagesToMove;
 
@@ -62,7 +69,10 @@ public final class HeapSpace implements PagedRows.Overflow {
         }
     }
 
-    /** How many it keeps whole now. */
+    /** For any thread, once a batch's slots have been hashed. */
+public void shelve(BatchBody body) { body.moveTo(shelf); }
+
+/** How many it keeps whole now. */
     public int entries() {
         return entries;
     }
@@ -70,7 +80,14 @@ public final class HeapSpace implements PagedRows.Overflow {
     /** The auction leaves memory. */
     public void forget(Digest auction) {
         oldestFirst.removeIf(kept -> kept.body().header().auction().equals(auction));
-        entries = oldestFirst.stream().mapToInt(Kept::count).sum();
+        int staying = oldestFirst.stream().mapToInt(Kept::count).sum();
+forgotten = staying == 0 ? 0 : forgotten + entries - staying;
+entries = staying;
+if (forgotten > Math.max(staying / STEPS, host.threshold(Threshold.CHECKER_JOB))) {
+forgotten = 0;
+List<Kept> scattered = List.copyOf(oldestFirst);
+host.work(Host.Priority.BACKGROUND, () -> { scattered.forEach(kept -> shelve(kept.body())); return true; }, _ -> {});
+}
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gavel.core.lane;
 
+import gavel.core.host.HeapSpace;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -62,12 +63,13 @@ public final class Checker implements FirmLanes {
             return weight >= fullWeight;
         }
 
-        List<CheckedBatch> check() {
+        List<CheckedBatch> check(HeapSpace space) {
             Stream.concat(vouched.stream(), unchecked.stream())
                     .map(StampedBatch::body)
                     .forEach(body -> body.bringBack().ifPresent(disk -> broughtBack.put(body, disk)));
-            return Stream.concat(vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream())
-                    .toList();
+            List<CheckedBatch> checked = Stream.concat(vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream()).toList();
+checked.forEach(batch -> space.shelve(batch.batch().body()));
+return checked;
         }
     }
 
@@ -127,7 +129,7 @@ public void tick() { if (behind() > self.host().threshold(Threshold.FAR_BEHIND) 
                 return;
             }
             jobs++;
-            self.host().work(priority(), load::check, batches -> file.accept(batches, () -> finish(batches, load)));
+            self.host().work(priority(), () -> load.check(self.heapSpace()), batches -> file.accept(batches, () -> finish(batches, load)));
         }
     }
 

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.protocol.lane.BatchBody;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -33,7 +34,7 @@ final class EntryIndex {
     record Page(Entries entries, boolean more) {}
 
     /** An unsettled auction's lanes hold their entries in memory. The index does not keep them there once those let go. */
-    private record Source(BatchId batch, WeakReference<Entries> inMemory) {}
+    private record Source(BatchId batch, WeakReference<BatchBody> inMemory) {}
 
     /** One entry among its key's. */
     private record Place(Places places, int at) {
@@ -149,7 +150,7 @@ final class EntryIndex {
                 words.set(size, 1, (long) batches.size() << Integer.SIZE | i);
                 byKey.computeIfAbsent(entries.key(i), _ -> new Places()).add(size++);
             }
-            batches.add(new Source(batch.id(), new WeakReference<>(entries)));
+            batches.add(new Source(batch.id(), new WeakReference<>(batch.body())));
         }
     }
 
@@ -191,10 +192,7 @@ final class EntryIndex {
     }
 
     /** A batch that is in neither place has had no vote from here, so no receipt depends on this process's word. */
-    private Optional<Entries> entries(Source source) {
-        return Optional.ofNullable(source.inMemory().get())
-                .or(() -> disk.batch(source.batch()).map(StoredBatch::entries));
-    }
+    private Optional<BatchBody> body(Source source) { return Optional.ofNullable(source.inMemory().get()).or(() -> disk.batch(source.batch()).map(batch -> new BatchBody(batch.header(), batch.entries()))); }
 
     private Page read(List<Place> unknown, boolean checked) {
         List<Place> read = new ArrayList<>();
@@ -203,7 +201,7 @@ final class EntryIndex {
         int next = 0;
         for (int reads = 0; reads < BATCHES_PER_PAGE && next < most; reads++) {
             int position = unknown.get(next).batch();
-            Optional<Entries> batch = entries(batches.get(position));
+            Optional<BatchBody> batch = body(batches.get(position));
             for (; next < most && unknown.get(next).batch() == position; next++) {
                 if (batch.isPresent()) {
                     read.add(unknown.get(next));

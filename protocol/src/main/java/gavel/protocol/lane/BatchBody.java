@@ -24,10 +24,11 @@ public final class BatchBody {
 
     private final BatchHeader header;
     private volatile @Nullable Contents inMemory;
-    private @Nullable Supplier<Entries> disk;
+    private Shelf.@Nullable Copy shelved;
+private @Nullable Supplier<Entries> disk;
 
     /** What was read stays until the next collection, so a loop over a batch's entries reads them once. */
-    private @Nullable WeakReference<Contents> lastRead;
+    private volatile @Nullable WeakReference<Contents> lastRead;
 
     public BatchBody(BatchHeader header, Entries entries) {
         this.header = header;
@@ -56,7 +57,13 @@ public final class BatchBody {
         return contents().entries;
     }
 
-    /** 32 bytes for each entry. They are hashed when they are first asked for. */
+    /** One of the entries. From a shelf that costs far less than all. */
+public synchronized Entries only(int index) {
+Objects.checkIndex(index, header.count());
+return shelved == null ? entries().only(index) : new Entries(shelved.read(index * Entries.SIZE, Entries.SIZE));
+}
+
+/** 32 bytes for each entry. They are hashed when they are first asked for. */
     public byte[] slots() {
         Contents known = contents();
         byte[] slots = known.slots;
@@ -70,37 +77,55 @@ public final class BatchBody {
         return slots;
     }
 
-    /** Frees the memory. From now on {@code disk} gives the entries, on any thread. */
-    public synchronized void leaveOn(Supplier<Entries> disk) {
-        this.disk = disk;
-        inMemory = null;
-    }
+    /** Moves what it has in memory to the end of the shelf, where the collector will not copy it. */
+public synchronized void moveTo(Shelf shelf) {
+if (disk == null && header.count() > 0 && !entries().isOld()) {
+Contents contents = contents();
+lastRead = new WeakReference<>(contents);
+keepOnly(shelf.put(contents.entries.bytes(), slots()));
+}
+}
 
-    /** Undoes that, and returns where the entries had been left. */
-    public synchronized Optional<Supplier<Entries>> bringBack() {
-        inMemory = contents();
-        Optional<Supplier<Entries>> source = Optional.ofNullable(disk);
-        disk = null;
-        lastRead = null;
-        return source;
-    }
+/** Frees the memory. From now on {@code disk} gives the entries, on any thread. */
+public synchronized void leaveOn(Supplier<Entries> disk) {
+this.disk = disk;
+keepOnly(null);
+}
 
-    private Contents contents() {
-        Contents contents = inMemory;
-        return contents == null ? read() : contents;
-    }
+/** Undoes that, and returns where the entries had been left. */
+public synchronized Optional<Supplier<Entries>> bringBack() {
+Optional<Supplier<Entries>> source = Optional.ofNullable(disk);
+if (source.isPresent()) { inMemory = contents(); disk = null; }
+return source;
+}
 
-    private synchronized Contents read() {
-        if (disk == null) {
-            return Objects.requireNonNull(inMemory);
-        }
-        Contents contents = lastRead == null ? null : lastRead.get();
-        if (contents == null) {
-            contents = new Contents(disk.get());
-            lastRead = new WeakReference<>(contents);
-        }
-        return contents;
-    }
+private void keepOnly(Shelf.@Nullable Copy copy) { if (shelved != null) { shelved.release(); } shelved = copy; inMemory = null; }
+
+private Contents contents() {
+Contents contents = atHand();
+return contents == null ? read() : contents;
+}
+
+private @Nullable Contents atHand() {
+Contents contents = inMemory;
+WeakReference<Contents> last = lastRead;
+return contents != null || last == null ? contents : last.get();
+}
+
+private synchronized Contents read() {
+Contents contents = atHand();
+if (contents == null) {
+if (shelved == null) {
+contents = new Contents(Objects.requireNonNull(disk).get());
+} else {
+int bytes = header.count() * Entries.SIZE;
+contents = new Contents(new Entries(shelved.read(0, bytes)));
+contents.slots = shelved.read(bytes, header.count() * Digest.SIZE);
+}
+lastRead = new WeakReference<>(contents);
+}
+return contents;
+}
 
     /** A header has the root of its entries. */
     @Override

@@ -39,7 +39,7 @@ public final class Run {
             CheckedBatch checked = holding(batches, id.start() + position);
             BatchHeader header = checked.batch().header();
             int index = id.start() + position - header.first();
-            return Envelope.bid(auction, header.shard(), checked.batch().entries(), index, checked.wellSigned());
+            return Envelope.bid(auction, header.shard(), checked.batch().body().only(index), 0, checked.wellSigned().get(index, index + 1));
         });
     }
 
