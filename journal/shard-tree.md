@@ -81,7 +81,7 @@ audits, and every balance ended as computed. `MidAuctionUpgradeTest` repeats tha
 
 | idea | why not |
 | --- | --- |
-| The log's shard takes few accounts or none | It would move every account's shard, so clients would break. With the tree the first shard does what any shard with six below it does, and the log |
+| The log's shard takes few accounts or none | It would move every account's shard, so clients would break. With the tree the first shard does what any shard with six below it does, and the log. [Later built](thousand-machines.md#the-first-shard-without-accounts), for new rosters |
 | A few of the first shard's processes feed each shard | It divides the growth by seven and does not end it. It also needs links between organisations across shards |
 | Tallies are merged by ranges of lots | Every shard would then talk to every other |
 | A process keeps and settles only its own accounts | That cost follows the accounts and not the shards, and comes after the results: about 30 MB for 400,000. The checkpoint's root covers all accounts, so stored logs and audits would need a second form |

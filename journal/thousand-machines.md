@@ -1,0 +1,82 @@
+# Preparing a day on 1,000 machines
+
+## The question
+
+Does the tenfold day (15 million bids, 400,000 accounts, 20,000 lots) on 1,000 one-core machines miss no bid, with a rush wait of 400 ms and results
+in 4 s? With a tenth of the validators' machines gone 1 s before the close, does it keep to 600 ms and 8 s?
+
+Two shards can show what one shard needs for a fortieth of that day. Three things need all the machines:
+
+- **The slowest shard.** Results wait for the slowest of 40, each as quick as its fourteenth machine.
+- **The fan-in.** The first shard logs 41 cuts and 41 holds, and tallies of 2 MB cross two hops, on cores that also carry the network.
+- **Losses everywhere at once.** 86 machines are two in the average shard and five or six in the worst, with the log's leader among them.
+
+## The plan
+
+| shards, with accounts | validators | load hosts | for each shard | a host's bids in the last second | a shard's |
+| --- | --- | --- | --- | --- | --- |
+| 43, 42 | 903 | 96 | 2 or 3 | 6,300 | 12,600 |
+| **41, 40** | **861** | **138** | 3 or 4 | 4,400 | 13,300 |
+| 40, 39 | 840 | 159 | 4 | 3,400 | 13,600 |
+
+One more machine is the exchange. A load host takes about a quarter of a core here at 2,600 bids a second, and rented cores are half as quick. So two
+hosts for a shard would be full, and their queues would count as the cluster's waits. The third costs each shard 5% more bids.
+
+The machines are paid for 27 minutes. These times are estimates, from twice what the steps took on one machine.
+
+| minute | what ends |
+| --- | --- |
+| 11 | the machines' start |
+| 13.5 | the copying of the plan, which is 37 MB |
+| 16 | the enrolment, beside the warm-up |
+| 18.7 | sealing, and the calm day |
+| 19.4 | its checks |
+| 22.8 | the second listing, sealing, and the day with losses |
+| 25.3 | its checks, and the gathering of the reports |
+
+## What would have gone wrong
+
+I read the whole path with these sizes in hand, and ran it with all the accounts and lots on a few processes that had a core each.
+
+| fault | how I knew | change |
+| --- | --- | --- |
+| A second day needed a new cluster, which with 50 s to prepare each plan passed the 27 minutes | enrolment and warm-up took 55 s here | `prepare --days`, and `rehearse move`, which takes 2 s |
+| One validator's machine that never started held the day up for good. One lost report, or one slow answer about the leader, lost all figures | reading | the day goes on with quorums, and the merge fails it but gives its figures |
+| Every one-core load host stopped for a full collection 18 s before the close. It was meant for ZGC | the same collection took 286 ms here | it runs only under ZGC |
+| Each load host asked all 41 shards in turn about its refused bids | reading: 280 handshakes a host | it asks its own |
+| A quarter of the load hosts straddled two shards, and read both revealed sets | arithmetic | hosts are dealt to shards |
+| Reading a shard's balances took 200 pages of 50, each after a round of the first shard | see below | a page has 2,000 of the shard's own |
+| 138 hosts fetched the whole result at once, seven from each core | arithmetic | one host times it at each validator. This makes the figure smaller than the old method would, and a crowd is `rehearse readers`' question |
+| Two days' reports came to 500 kB a load host, and 450 can be gathered | waits were 218 kB of a report | each second's waits are kept once |
+
+With those changes, one shard of 3 validators carried 439,000 bids from two load hosts, with all the accounts and lots. Each process had a core, on a shared machine with no network delay.
+The rush wait was 180 ms and results came after 1.6 s. With the leader silent they were 213 ms and 2.2 s. None was missed, and checking took 20 s.
+
+## Forty shards on one machine
+
+`benchmarks/many-shards.sh` ran 120 cold processes on 32 cores, six times. **No run gave a verdict**, because my limit of 190 s ended each while the load hosts were still reading.
+That led me to the pages of balances, but the script has not been run again to confirm the cause. Four runs left logs that show a settlement. In two the result came after 11.3 and 11.5 s, on
+a quarter of a core each. In the other two, the logs that I kept were those of silenced processes, which had it 3 to 6 s after their return.
+
+The simulator ran 9 days on 40 shards and 9 on 42, one of them with 21 validators, through 370 faults. Every invariant held.
+
+## The first shard without accounts
+
+With 20,000 lots and 50,000 bids in each of two shards, the first had its amounts 0.3 to 0.4 s after the second. Its profile had 0.4 s more of unblinding, as it opens the reserves.
+It also runs the log and serves the result. So a new roster of 20 shards or more gives it no accounts, which adds at most a nineteenth to the others' bids.
+The roster says so in a field that older ones lack, and they keep their fingerprints and their rule. The gain is not measured: the two runs above, one with each rule, shared their cores.
+
+## What still grows with the shards
+
+`ShardCosts 21 14 SHARDS 200 3400 600` makes a tally occupy its sender and receiver as long as one of 20,000 lots would at 34 ns a byte. All shards finish together, which is the worst case.
+
+| shards | from the first shard's amounts to the result |
+| --- | --- |
+| 1 | 13 ms |
+| 2 | 157 ms |
+| 8 | 428 ms |
+| 41 | 734 ms |
+
+That is six tallies at each of two hops. Sending only the amounts up, and then only the winning bids, would cut the bytes to about a third, but it needs a second
+certified pass down and up. It is not built. Neither is a cheaper round for a lightly loaded shard: ticks stop when it is idle, but under any steady load they run at the network's pace.
+Every process also still holds all accounts, and hashes a page for every lot.
