@@ -209,6 +209,8 @@ public enum Timer {
     TALLY_RETRY(ofMillis(200)),
     /** The wait for a tally, a result or a page of rows, before another peer is asked. */
     RESULT_FETCH(ofSeconds(1)),
+    /** For each thousand lots, how long the first shard serves a result before it offers it to the other shards. */
+    READERS_FIRST(ofMillis(15)),
 
     // The control log
 

@@ -1,5 +1,6 @@
 package gavel.core.tally;
 
+import gavel.protocol.tally.CertifiedResult;
 import gavel.core.fetch.Fetcher;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -33,6 +34,7 @@ final class CertifiedValues {
     private final Runnable onHeld;
     private final Map<Item, Certified> held = new LinkedHashMap<>();
     private final Fetcher<Item> fetcher;
+ private boolean readersGoFirst;
 
     CertifiedValues(Self self, Digest auction, Runnable onHeld) {
         this.self = self;
@@ -72,6 +74,9 @@ final class CertifiedValues {
             fetcher.dropIf(sought -> !needs(sought));
             // The other shards' tallies queue on one network card. While they keep coming, none is overdue.
             fetcher.extendWaits();
+            if (value instanceof CertifiedResult result && self.shard() == 0 && self.cluster().shards() > 1) {
+                letReadersGoFirst(result);
+            }
             List<Peer> to = new ArrayList<>(across(item));
             if (item.kind() != Kind.ROWS_STORED && (item.shard() == 0 || item.shard() != self.shard())) {
                 // Results wait for these, and a peer's own validator may be late with them in the other shard.
@@ -115,6 +120,15 @@ final class CertifiedValues {
                 this::hold);
     }
 
+    /** The shards below need the result only to serve rows, and six copies of it would hold up those who wait for it here. */
+    private void letReadersGoFirst(CertifiedResult result) {
+        readersGoFirst = true;
+        self.host().after(Timer.READERS_FIRST.duration().multipliedBy(result.result().lots().size() / 1_000), () -> {
+            readersGoFirst = false;
+            self.host().send(across(Item.RESULT), new TallyMessage.Holds(auction, List.of(Item.RESULT)));
+        });
+    }
+
     private boolean needs(Item item) {
         if (holds(item)
                 || item.shard() < 0
@@ -153,6 +167,7 @@ final class CertifiedValues {
 
     /** The processes of other shards that may need it. */
     private List<Peer> across(Item item) {
+ if (readersGoFirst && item.equals(Item.RESULT)) { return List.of(); }
         if (item.shard() == 0 && item.kind() != Kind.ROWS_STORED) {
             // Upwards too: a process that has a decision stops working towards it, so those that lost it must get it
             // back.
