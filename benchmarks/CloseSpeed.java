@@ -11,6 +11,7 @@ import gavel.core.opening.Opening;
 import gavel.core.tally.Results;
 import gavel.core.tally.Tallying;
 import gavel.crypto.field.Fields;
+import gavel.crypto.field.ShortHashes;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -116,6 +117,7 @@ public class CloseSpeed {
 
     public static void main(String[] args) {
         Fields.warmUp();
+        ShortHashes.warmUp();
         Recipe recipe = Recipe.standard(Double.parseDouble(System.getProperty("scale", "1")), Long.getLong("seed", System.nanoTime()));
         new CloseSpeed(StandardDay.make(recipe, 21, 14, Scenario.CALM)).run();
     }
@@ -159,7 +161,7 @@ public class CloseSpeed {
         Queue<List<Sent>> unanswered = new ArrayDeque<>();
         ticks.subMap(-1000 * Integer.getInteger("seconds", 120), 0).forEach((atMs, byLane) -> {
             List<Sent> sent = List.copyOf(byLane.entrySet()).parallelStream()
-                    .map(lane -> batch(sealer, linker, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + atMs * MS))
+                    .map(lane -> batch(sealer, linker, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + (atMs + lane.getKey().owner() % BATCH_MS) * MS))
                     .toList();
             byLane.forEach((lane, values) -> values.forEach(value ->
                     amounts.computeIfAbsent(lane, _ -> LongStream.builder()).add(value.amount().orElseThrow().cents())));

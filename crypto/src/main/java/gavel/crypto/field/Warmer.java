@@ -1,5 +1,6 @@
 package gavel.crypto.field;
 
+import java.util.function.Supplier;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import gavel.crypto.field.Field.Parity;
@@ -22,7 +23,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * once a second. If one is cold all the same, work returns to longs until it is warm again.
  */
 final class Warmer {
-    static final Warmer INSTANCE = new Warmer();
+    static final Warmer INSTANCE = new Warmer(() -> routines(vectorField(1)));
+static final Warmer HASHES = new Warmer(ShortHashes::routines);
     static final String THREAD_NAME = "gavel-vector-warmer";
 
     /** A process that never asked for vectors gets them after this many operations that could have used them. */
@@ -40,12 +42,15 @@ final class Warmer {
     /** An operation on one vector costs about what it does on one number in longs. */
     private static final int LEAST_VECTOR_COUNT = 2;
 
-    private final AtomicBoolean started = new AtomicBoolean();
+    private final Supplier<List<Runnable>> source;
+private final AtomicBoolean started = new AtomicBoolean();
     private final AtomicLong coldOperations = new AtomicLong();
     private volatile boolean warm;
     private volatile int slowness = 1;
 
-    private Warmer() {}
+    private Warmer(Supplier<List<Runnable>> source) {
+this.source = source;
+}
 
     boolean vectorsPay(int count) {
         if (count < LEAST_VECTOR_COUNT) {
@@ -87,7 +92,7 @@ final class Warmer {
     }
 
     private void keepWarm(ThreadMXBean threads) throws InterruptedException {
-        List<Runnable> routines = routines(vectorField(1));
+        List<Runnable> routines = source.get();
         int calls = CALLS_TO_QUEUE;
         while (threads.isThreadAllocatedMemoryEnabled()) {
             List<Runnable> cold = routines.stream()

@@ -19,7 +19,7 @@ class VectorShapeTest {
     private static final int C2_INLINING_LIMIT_BYTES = 325;
 
     @ParameterizedTest
-    @ValueSource(strings = {"WideProducts.class", "WideSums.class", "NarrowProducts.class", "NarrowSums.class"})
+    @ValueSource(strings = {"WideProducts.class", "WideSums.class", "NarrowProducts.class", "NarrowSums.class", "VectorSha256.class"})
     void eachRoutineIsCompiledOnItsOwn(String file) throws IOException {
         List<MethodModel> routines;
         try (InputStream in = Warmer.class.getResourceAsStream(file)) {

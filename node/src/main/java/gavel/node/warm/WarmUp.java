@@ -1,5 +1,6 @@
 package gavel.node.warm;
 
+import gavel.crypto.field.ShortHashes;
 import gavel.core.host.Host;
 import gavel.crypto.group.Group;
 import gavel.node.Seat;
@@ -101,7 +102,8 @@ public final class WarmUp implements AutoCloseable {
             awaitReady();
             long startNs = System.nanoTime();
             awaitVectors();
-            giveWay();
+ShortHashes.warmUp();
+giveWay();
             int requests = practiseNicely();
             // What the practice left in the old generation would otherwise be collected during a real auction.
             giveWay();

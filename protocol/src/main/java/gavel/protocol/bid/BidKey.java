@@ -11,8 +11,8 @@ public record BidKey(long high, long low) {
     public static final int SIZE = 16;
 
     private static final Domain KEY = new Domain("bid-key");
-    private static final Domain BODY = new Domain("body-mask");
-    private static final Domain LINK = new Domain("link-mask");
+    static final Domain BODY = new Domain("body-mask");
+    static final Domain LINK = new Domain("link-mask");
 
     /**
      * The key of the entry that starts at {@code at}, given K = rY. It covers the header and u, so that an r which is
@@ -32,30 +32,37 @@ public record BidKey(long high, long low) {
      * @param startOfU its first four bytes, so that a guessed key can be tried on only one bid at a time
      */
     public byte[] mask(int startOfU, byte[] bytes) {
-        return mask(startOfU, Digest.read(bytes, 0)).bytes();
-    }
-
-    /** The same for 32 bytes that are held as four words. */
-    public Digest mask(int startOfU, Digest words) {
-        Digest mask = BODY.hashWords(high, low, (long) startOfU << Integer.SIZE, SIZE + Integer.BYTES);
-        return new Digest(
-                words.w0() ^ mask.w0(), words.w1() ^ mask.w1(), words.w2() ^ mask.w2(), words.w3() ^ mask.w3());
+        byte[] mask =
+                BODY.start().digest(followedBy(Integer.BYTES).putInt(startOfU).array());
+        for (int i = 0; i < mask.length; i++) {
+            mask[i] ^= bytes[i];
+        }
+        return mask;
     }
 
     /** This bid's link to the bid at that position, which has that key. */
     Link linkTo(long position, BidKey target) {
-        BidKey masked = follow(new Link(position, target.high, target.low));
-        return new Link(position, masked.high, masked.low);
+        ByteBuffer mask = linkMask(position);
+        return new Link(position, target.high ^ mask.getLong(), target.low ^ mask.getLong());
     }
 
     /** The key in this bid's link. */
     public BidKey follow(Link link) {
-        Digest mask = LINK.hashWords(high, low, link.position(), SIZE + Long.BYTES);
-        return new BidKey(link.high() ^ mask.w0(), link.low() ^ mask.w1());
+        ByteBuffer mask = linkMask(link.position());
+        return new BidKey(link.high() ^ mask.getLong(), link.low() ^ mask.getLong());
     }
 
     @Override
     public String toString() {
         return "a bid's key";
+    }
+
+    private ByteBuffer linkMask(long position) {
+        return ByteBuffer.wrap(
+                LINK.start().digest(followedBy(Long.BYTES).putLong(position).array()));
+    }
+
+    private ByteBuffer followedBy(int bytes) {
+        return ByteBuffer.allocate(SIZE + bytes).putLong(high).putLong(low);
     }
 }

@@ -134,15 +134,22 @@ final class LinkRows {
         return get(row, 0) + get(row, WORDS - 1);
     }
 
-    Content open(int row, BidKey key) {
-        Digest body = new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
-        return Content.decode(key.mask((int) (get(row, U_AND_KEY) >> Integer.SIZE), body));
-    }
+    Digest body(int row) {
+return new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
+}
 
-    /** The key in the link of a row that {@code key} opens, given the position that the link names. */
-    BidKey follow(int row, BidKey key, long position) {
-        return key.follow(new Link(position, get(row, MASKED_KEY), get(row, MASKED_KEY + 1)));
-    }
+int startOfU(int row) {
+return (int) (get(row, U_AND_KEY) >> Integer.SIZE);
+}
+
+Content open(int row, BidKey key) {
+return Content.decode(key.mask(startOfU(row), body(row).bytes()));
+}
+
+/** A row's link, given the position that it names. */
+Link link(int row, long position) {
+return new Link(position, get(row, MASKED_KEY), get(row, MASKED_KEY + 1));
+}
 
     private long get(int row, int word) {
         return words.get(row, word);

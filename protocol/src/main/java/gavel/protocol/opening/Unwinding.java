@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.BidKeys;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.protocol.bid.Amounts;
@@ -23,10 +24,10 @@ import java.util.stream.Collectors;
  * <p>No two heads reach one position, so chunks may be followed side by side.
  */
 public final class Unwinding {
-    private static final int CHAINS_AT_ONCE = 64;
+    
 
-    /** A row that has opened, with its key and the row that its link decides. */
-    private record Reached(int row, BidKey key, int target) {}
+    /** A row that has opened, and whose link decides another. */
+private record Reached(int row, BidKey key) {}
 
     private final AtomicLong touched = new AtomicLong();
     private final HeadTable table;
@@ -92,48 +93,60 @@ public final class Unwinding {
             if (table.isInSet(row)) {
                 followSet(row, head.key().get());
             } else if (rows.next(row) != NONE) {
-                chains.add(new Reached(row, head.key().get(), rows.next(row)));
+                chains.add(new Reached(row, head.key().get()));
             }
         }
     }
 
     /** A step along each in turn. One chain alone would wait for the memory at every link, and these wait together. */
     private void followChains(Iterator<Reached> heads) {
-        Reached[] chains = new Reached[CHAINS_AT_ONCE];
-        for (int count = 0; count > 0 || heads.hasNext(); count = step(chains, count)) {
-            while (count < chains.length && heads.hasNext()) {
-                chains[count++] = heads.next();
-            }
-            touch(chains, count);
-        }
-    }
+        BidKeys keys = new BidKeys();
+int[] targets = new int[BidKeys.LANES];
+for (int count = 0; count > 0 || heads.hasNext(); count = step(keys, targets, count)) {
+for (; count < targets.length && heads.hasNext(); count++) {
+Reached head = heads.next();
+targets[count] = aim(keys, count, head.row(), head.key());
+}
+}
+}
 
-    private void touch(Reached[] chains, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            int row = chains[i].target();
-            sum += rows.touch(row) + cents[rows.lane(row).number][rows.place(row)];
-        }
-        touched.setPlain(sum);
-    }
+/** Sets a lane to follow this row's link, and returns its target. */
+private int aim(BidKeys keys, int lane, int row, BidKey key) {
+int target = rows.next(row);
+keys.set(lane, key, rows.link(row, Link.position(rows.lane(target).id, rows.place(target))), rows.startOfU(target));
+return target;
+}
 
-    /** Returns how many go on, which it leaves at the front. */
-    private int step(Reached[] chains, int count) {
-        int left = 0;
-        for (int i = 0; i < count; i++) {
-            Reached next = step(chains[i]);
-            if (next.target() != NONE) {
-                chains[left++] = next;
-            }
-        }
-        return left;
-    }
+/** Returns how many chains go on, which it leaves in the first lanes. */
+private int step(BidKeys keys, int[] targets, int count) {
+touchNext(targets, count);
+keys.follow(count);
+int left = 0;
+for (int lane = 0; lane < count; lane++) {
+int row = targets[lane];
+if (put(row, keys.open(lane, rows.body(row))) && rows.next(row) != NONE) {
+targets[left] = aim(keys, left, row, keys.key(lane));
+left++;
+}
+}
+return left;
+}
 
-    private Reached step(Reached from) {
-        int row = from.target();
-        BidKey key = rows.follow(from.row(), from.key(), Link.position(rows.lane(row).id, rows.place(row)));
-        return new Reached(row, key, put(row, rows.open(row, key)) ? rows.next(row) : NONE);
-    }
+private void touchNext(int[] targets, int count) {
+int[] next = new int[count];
+for (int lane = 0; lane < count; lane++) {
+next[lane] = Math.max(0, rows.next(targets[lane]));
+}
+// Short loops keep the most reads in flight.
+long sum = 0;
+for (int row : next) {
+sum += rows.touch(row);
+}
+for (int row : next) {
+sum += cents[rows.lane(row).number][rows.place(row)];
+}
+touched.setPlain(sum);
+}
 
     /** From the highest index down. A key is tried on every entry at an index, and the first that it opens gives the next. */
     private void followSet(int commit, BidKey commitsKey) {
@@ -141,7 +154,7 @@ public final class Unwinding {
                 .mapToLong(member -> (long) rows.from(member) << Integer.SIZE | member)
                 .sorted()
                 .toArray();
-        BidKey key = rows.follow(commit, commitsKey, Link.NO_POSITION);
+        BidKey key = commitsKey.follow(rows.link(commit, Link.NO_POSITION));
         for (int at = byIndex.length - 1; at >= 0; ) {
             int first = NONE;
             for (int index = rows.from((int) byIndex[at]); at >= 0 && rows.from((int) byIndex[at]) == index; at--) {
@@ -150,7 +163,7 @@ public final class Unwinding {
                     first = member;
                 }
             }
-            key = first == NONE ? key : rows.follow(first, key, Link.NO_POSITION);
+            key = first == NONE ? key : key.follow(rows.link(first, Link.NO_POSITION));
         }
     }
 

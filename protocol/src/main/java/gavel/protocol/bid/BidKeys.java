@@ -1,0 +1,44 @@
+package gavel.protocol.bid;
+
+import gavel.crypto.field.ShortHashes;
+import gavel.wire.Digest;
+
+/** What a {@link BidKey} does, for many at once. Each lane follows one link, and opens the body that it leads to. For one thread. */
+public final class BidKeys {
+public static final int LANES = ShortHashes.LANES;
+
+private final ShortHashes linkMasks = new ShortHashes(BidKey.LINK, BidKey.SIZE + Long.BYTES);
+private final ShortHashes bodyMasks = new ShortHashes(BidKey.BODY, BidKey.SIZE + Integer.BYTES);
+private final long[] high = new long[LANES];
+private final long[] low = new long[LANES];
+private final int[] startsOfU = new int[LANES];
+
+/** @param startOfU of the link's target */
+public void set(int lane, BidKey key, Link link, int startOfU) {
+linkMasks.set(lane, key.high(), key.low(), link.position());
+high[lane] = link.high();
+low[lane] = link.low();
+startsOfU[lane] = startOfU;
+}
+
+/** Follows the links in the first so many lanes. */
+public void follow(int count) {
+linkMasks.hash(count);
+for (int lane = 0; lane < count; lane++) {
+high[lane] ^= linkMasks.get(lane, 0);
+low[lane] ^= linkMasks.get(lane, 1);
+bodyMasks.set(lane, high[lane], low[lane], (long) startsOfU[lane] << Integer.SIZE);
+}
+bodyMasks.hash(count);
+}
+
+/** The target's. */
+public BidKey key(int lane) {
+return new BidKey(high[lane], low[lane]);
+}
+
+/** What the target hides, given its body as four words. */
+public Content open(int lane, Digest body) {
+return Content.decode(new Digest(body.w0() ^ bodyMasks.get(lane, 0), body.w1() ^ bodyMasks.get(lane, 1), body.w2() ^ bodyMasks.get(lane, 2), body.w3() ^ bodyMasks.get(lane, 3)));
+}
+}
