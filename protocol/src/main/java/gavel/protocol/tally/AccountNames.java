@@ -19,7 +19,14 @@ final class AccountNames {
         this.names = Wire.concat(byKey);
     }
 
-    /** Returns the position after the name. */
+    /** Brings these keys' names into the cache together, where writing would wait for each in turn. It spoils the array. */
+void prefetch(int[] keys, int count) {
+for (int i = 0; i < count; i++) {
+keys[i] = names[starts[keys[i]]] + names[starts[keys[i] + 1] - 1];
+}
+}
+
+/** Returns the position after the name. */
     int write(int key, byte[] to, int at) {
         int length = starts[key + 1] - starts[key];
         System.arraycopy(names, starts[key], to, at, length);

@@ -149,22 +149,24 @@ final class Copies {
 
     /** Puts a range of slots in rank order. */
     void sort(int[] slots, int from, int to) {
-        long[] stampsNs = new long[to - from];
-        // Each comparison would otherwise wait for the memory in turn.
-        Arrays.setAll(stampsNs, at -> table.get(slots[from + at], STAMP));
-        int[] filed = Arrays.copyOfRange(slots, from, to);
-        int[] order = IntStream.range(0, filed.length).toArray();
-        IntSort.sort(
-                order,
-                0,
-                order.length,
-                (one, other) -> stampsNs[one] != stampsNs[other]
-                        ? stampsNs[one] < stampsNs[other]
-                        : ranksBefore(filed[one], filed[other]));
-        for (int at = 0; at < order.length; at++) {
-            slots[from + at] = filed[order[at]];
-        }
-    }
+long[] keys = new long[to - from];
+Arrays.setAll(keys, at -> table.get(slots[from + at], STAMP));
+// The JDK sorts only plain numbers quickly. So each has the top of a stamp over a slot, and ties are sorted again.
+long earliestNs = Arrays.stream(keys).min().orElse(0);
+long spanNs = Arrays.stream(keys).max().orElse(0) - earliestNs;
+int shift = Math.max(0, Integer.SIZE + 1 - Long.numberOfLeadingZeros(spanNs));
+Arrays.setAll(keys, at -> (keys[at] - earliestNs) >>> shift << Integer.SIZE | slots[from + at]);
+Arrays.sort(keys);
+for (int at = 0, tied = 0; at < keys.length; at++) {
+slots[from + at] = (int) keys[at];
+if (at + 1 == keys.length || (keys[at + 1] ^ keys[at]) >>> Integer.SIZE != 0) {
+if (at > tied) {
+IntSort.sort(slots, from + tied, from + at + 1, this::ranksBefore);
+}
+tied = at + 1;
+}
+}
+}
 
     private Copy earlier(Copy one, Copy other) {
         return isBefore(one, other) ? one : other;

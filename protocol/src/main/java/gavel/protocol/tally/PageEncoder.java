@@ -25,7 +25,8 @@ final class PageEncoder {
     private final Standings standings;
     private final Register register;
     private final byte[] bytes = new byte[MAX_PAGE_BYTES];
-    private final int[] rowStarts = new int[Page.ROWS + 1];
+    private final int[] keys = new int[Page.ROWS];
+private final int[] rowStarts = new int[Page.ROWS + 1];
 
     PageEncoder(Paging paging) {
         this.paging = paging;
@@ -43,6 +44,10 @@ final class PageEncoder {
         at = putInt(at, leaf - paging.firstLeaf(lot));
         at = putInt(at, paging.rows(lot));
         at = putInt(at, count);
+for (int i = 0; i < count; i++) {
+keys[i] = register.key(run.slot(first + i));
+}
+paging.names().prefetch(keys, count);
         for (int i = 0; i < count; i++) {
             rowStarts[i] = at;
             at = putRow(at, run.slot(first + i));
