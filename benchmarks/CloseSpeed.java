@@ -63,8 +63,8 @@ import java.util.stream.*;
  * and the tally are the real ones, and each event and job takes its real processor time. The lanes, the log, the disk and the
  * network are models, and the code is warm, so this compares versions and does not replace a rehearsal.
  *
- * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code gone} (validators that stop 3 s before the close) and
- * {@code slower} (how many times slower the modelled cores are).
+ * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code seconds} (of the day's end, to run only those), {@code gone}
+ * (validators that stop 3 s before the close) and {@code slow} (those that get a third of their speed).
  */
 public class CloseSpeed {
     static final long MS = 1_000_000;
@@ -72,11 +72,10 @@ public class CloseSpeed {
     static final long TRIP_NS = 10 * MS;
     static final long LOG_NS = 40 * MS;
     static final long CUT_NS = CLOSE_NS + 200 * MS;
-    static final long MESSAGE_NS = 15_000;
+    static final long MESSAGE_NS = 50_000;
     static final int BATCH_MS = 20;
     static final int RECEIPT_MS = 120;
-    static final int WORKER_CORES = 3;
-    static final double SLOWER = Double.parseDouble(System.getProperty("slower", "1.6"));
+    static final int WORKER_CORES = 2;
     static final AtomicLong EVENTS = new AtomicLong();
 
     record Event(long atNs, long number, Runnable action) {}
@@ -158,7 +157,7 @@ public class CloseSpeed {
         Linker linker = new Linker(_ -> true);
         Map<LaneId, BatchHeader> tops = new HashMap<>();
         Queue<List<Sent>> unanswered = new ArrayDeque<>();
-        ticks.headMap(0).forEach((atMs, byLane) -> {
+        ticks.subMap(-1000 * Integer.getInteger("seconds", 120), 0).forEach((atMs, byLane) -> {
             List<Sent> sent = List.copyOf(byLane.entrySet()).parallelStream()
                     .map(lane -> batch(sealer, linker, lane.getKey(), tops.get(lane.getKey()), lane.getValue(), CLOSE_NS + atMs * MS))
                     .toList();
@@ -221,12 +220,13 @@ public class CloseSpeed {
         agenda.add(new Event(atNs, EVENTS.incrementAndGet(), action));
     }
 
-    /** One core for the core thread and the network, and three for jobs. */
+    /** Two cores go to the core thread, the network and the JVM, and two to jobs. */
     final class Machine implements Host, FirmLanes {
         final Queue<Event> events = agenda();
         final Queue<Event> jobsByPriority = agenda();
         final Disk disk = new Disk(true);
         final Random random = new Random();
+        final int slowness;
         final Self self;
         final Opening opening;
         final Tallying tallying;
@@ -235,6 +235,7 @@ public class CloseSpeed {
         int running;
 
         Machine(int number) {
+            slowness = number > 21 - Integer.getInteger("slow", 0) ? 3 : 1;
             self = new Self(keys.cluster(), new Peer(number, 0), keys.identity(number), this);
             self.activate();
             Consumer<Command> toLog = command -> submit(nowNs + LOG_NS, command);
@@ -283,7 +284,7 @@ public class CloseSpeed {
         long time(String kind, Runnable action) {
             long beforeNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             action.run();
-            long tookNs = (long) (SLOWER * (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs));
+            long tookNs = (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beforeNs) * slowness;
             cpuNs += tookNs;
             spentNs.merge((nowNs < CLOSE_NS ? "before, " : "after, ") + kind, tookNs, Long::sum);
             return tookNs;
@@ -336,7 +337,7 @@ public class CloseSpeed {
 
         @Override public Store store() { return disk; }
 
-        @Override public int workers() { return WORKER_CORES + 1; }
+        @Override public int workers() { return WORKER_CORES + 2; }
 
         @Override public RandomGenerator random() { return random; }
 

@@ -31,7 +31,7 @@ public enum Threshold {
     DEFERRED_HEADS(131_072),
     /** From so long before the close, an owner proposes in every tick. */
     WAVES_END_MS(Timer.WAVES_END.ms()),
-    /** Chunks whose witnesses' signatures are verified in one job. */
+    /** Bundles whose witnesses' signatures are verified in one job. */
     BELIEVER_JOB(128),
     /** Certificates in one message. Each takes up to 1.6 KB for each of its votes. */
     CERTIFICATES_IN_A_MESSAGE(256),

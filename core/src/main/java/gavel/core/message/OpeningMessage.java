@@ -1,5 +1,6 @@
 package gavel.core.message;
 
+import gavel.protocol.opening.OpenedBundle;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
@@ -130,37 +131,52 @@ public sealed interface OpeningMessage extends Message {
     @Tag(99)
     record WantRelease(Digest auction) implements OpeningMessage {}
 
-    /** K for each valid head of a chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
-    @Tag(100)
-    record Keys(Digest auction, ChunkId chunk, Elements keys) implements OfChunk {
-        public Keys {
-            ChunkId.requireFits(keys);
-        }
+    /** About a few chunks, since with links one has too few heads to be worth a message. It is filed under the first. */
+sealed interface OfBundle extends OfChunk {
+List<ChunkId> chunks();
 
-        @Override
-        public Form form() {
-            return Form.PLAIN;
-        }
-    }
+@Override
+default ChunkId chunk() {
+return chunks().getFirst();
+}
 
-    /** A witness's signature on the amounts that it knows the chunk to open to. */
-    @Tag(101)
-    record Witnessed(Digest auction, ChunkId chunk, Signature endorsement) implements OpeningMessage {}
+@Override
+default Form form() {
+return Form.PLAIN;
+}
+}
 
-    /** What a chunk's heads open to, signed by so many witnesses that one is honest. */
-    @Tag(102)
-    record Unsealed(Digest auction, ChunkId chunk, OpenedHeads heads, List<Endorsement> witnesses) implements OfChunk {
-        public Unsealed {
-            witnesses = Endorsement.bounded(witnesses);
-        }
+/** K for each valid head of each chunk, sent to a witness. It needs no proof: the witness checks it against its own W. */
+@Tag(100)
+record Keys(Digest auction, List<ChunkId> chunks, List<Elements> keys) implements OfBundle {
+public Keys {
+chunks = OpenedBundle.bounded(chunks, keys.size());
+ChunkId.requireFits(keys.toArray(Elements[]::new));
+}
+}
 
-        @Override
-        public Form form() {
-            return Form.PLAIN;
-        }
-    }
+/** A witness's signature on the amounts that it knows those chunks to open to. */
+@Tag(101)
+record Witnessed(Digest auction, List<ChunkId> chunks, Signature endorsement) implements OpeningMessage {
+public Witnessed {
+chunks = OpenedBundle.bounded(chunks, chunks.size());
+}
+}
 
-    private static void requireValidators(int count) {
+/** Those amounts, signed by so many witnesses that one is honest. */
+@Tag(102)
+record Unsealed(Digest auction, OpenedBundle opened, List<Endorsement> witnesses) implements OfBundle {
+public Unsealed {
+witnesses = Endorsement.bounded(witnesses);
+}
+
+@Override
+public List<ChunkId> chunks() {
+return opened.chunks();
+}
+}
+
+private static void requireValidators(int count) {
         if (count > Roster.MAX_VALIDATORS) {
             throw new IllegalArgumentException("no cluster has " + count + " validators");
         }

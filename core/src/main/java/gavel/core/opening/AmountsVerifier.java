@@ -1,5 +1,7 @@
 package gavel.core.opening;
 
+import gavel.protocol.opening.ChunkId;
+import gavel.protocol.opening.OpenedBundle;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
@@ -23,27 +25,35 @@ import java.util.function.Consumer;
  */
 final class AmountsVerifier {
 
-    private record Pending(ChunkState state, int sender) {}
+    private record Pending(ChunkId first, int sender) {}
 
     private record Task() {}
 
     private final Parts parts;
     private final Self self;
-    private final Consumer<ChunkState> onOpen;
+    private final Consumer<OpenedBundle> onOpen;
     /** The messages stay in the inbox, which bounds them. */
     private final SequencedSet<Pending> pending = new LinkedHashSet<>();
 
-    AmountsVerifier(Parts parts, Consumer<ChunkState> onOpen) {
+    AmountsVerifier(Parts parts, Consumer<OpenedBundle> onOpen) {
         this.parts = parts;
         this.self = parts.self();
         this.onOpen = onOpen;
     }
 
-    /** Notes that this sender's amounts for a chunk are in the inbox. */
-    void add(ChunkState state, int sender) {
-        pending.add(new Pending(state, sender));
-        queue();
-    }
+    /** Looks for a sender's amounts under this chunk. */
+void review(ChunkId first, int sender) {
+if (parts.inbox().peek(sender, first, Unsealed.class).filter(this::isNews).isPresent()) {
+pending.add(new Pending(first, sender));
+queue();
+} else {
+parts.inbox().take(sender, first, Unsealed.class);
+}
+}
+
+private boolean isNews(Unsealed unsealed) {
+return unsealed.chunks().stream().anyMatch(id -> parts.chunks().get(id).filter(ChunkState::isLocked).isPresent());
+}
 
     private void queue() {
         parts.jobs().add(Step.AMOUNTS, self.validator(), new Task(), this::verify);
@@ -54,8 +64,8 @@ final class AmountsVerifier {
         while (!pending.isEmpty() && taken.size() < self.host().threshold(Threshold.BELIEVER_JOB)) {
             Pending next = pending.removeFirst();
             parts.inbox()
-                    .take(next.sender, next.state.id, Unsealed.class)
-                    .filter(_ -> next.state.isLocked() && !parts.peers().isLiar(next.sender))
+                    .take(next.sender, next.first, Unsealed.class)
+                    .filter(unsealed -> isNews(unsealed) && !parts.peers().isLiar(next.sender))
                     .ifPresent(unsealed -> taken.put(next, unsealed));
         }
         if (taken.isEmpty()) {
@@ -65,7 +75,7 @@ final class AmountsVerifier {
         return Jobs.job(() -> witnessed(all), witnessed -> {
             List<Pending> senders = List.copyOf(taken.keySet());
             for (int i = 0; i < all.size(); i++) {
-                conclude(senders.get(i), all.get(i).heads(), witnessed.get(i));
+                conclude(senders.get(i), all.get(i).opened(), witnessed.get(i));
             }
             queue();
         });
@@ -74,18 +84,17 @@ final class AmountsVerifier {
     private BitSet witnessed(List<Unsealed> all) {
         List<Endorsement.Endorsed> claims = all.stream()
                 .map(one -> new Endorsement.Endorsed(
-                        one.heads().statement(parts.auction(), self.shard(), one.chunk()), one.witnesses()))
+                        one.opened().statement(parts.auction(), self.shard()), one.witnesses()))
                 .toList();
         return Endorsement.sufficient(self.cluster(), claims, self.cluster().overlap());
     }
 
-    private void conclude(Pending from, OpenedHeads heads, boolean witnessed) {
+    private void conclude(Pending from, OpenedBundle opened, boolean witnessed) {
         if (!witnessed) {
             parts.peers().caught(from.sender);
-        } else if (from.state.isLocked()) {
+        } else {
             self.host().mark(Mark.TRUSTED_AMOUNTS);
-            parts.chunks().move(from.state, new ChunkState.Open(heads));
-            onOpen.accept(from.state);
+            onOpen.accept(opened);
         }
     }
 }

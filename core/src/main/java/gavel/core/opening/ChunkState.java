@@ -116,11 +116,11 @@ final class ChunkState {
         return advancing;
     }
 
-    /** Such a job, which must be started at once. */
-    <T> Optional<Jobs.Job<?>> advancingJob(Supplier<T> work, Consumer<T> then) {
-        advancing = true;
+    /** Such a job for these chunks, which must be started at once. */
+static <T> Optional<Jobs.Job<?>> advancingJob(List<ChunkState> states, Supplier<T> work, Consumer<T> then) {
+        states.forEach(state -> state.advancing = true);
         return Jobs.job(work, result -> {
-            advancing = false;
+            states.forEach(state -> state.advancing = false);
             then.accept(result);
         });
     }

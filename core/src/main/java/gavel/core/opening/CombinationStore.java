@@ -146,7 +146,7 @@ final class CombinationStore {
         Optional<KeyCheck> keyCheck = state.confirmed(
                         whole.combination().skips(), whole.combination().claim())
                 .flatMap(Offer::keyCheck);
-        return state.advancingJob(() -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
+        return ChunkState.advancingJob(List.of(state), () -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
             verified.ifPresentOrElse(
                     next -> keep(state, sender, whole, next),
                     () -> parts.peers().caught(sender));

@@ -139,7 +139,7 @@ public final class Opening {
         unlocker = new Unlocker(parts, auction, submit);
         releaser = new Releaser(parts, auction, this::onBlindsOpen);
         witnesses = new Witnesses(parts);
-        unblinder = new Unblinder(parts, witnesses, purpose == Purpose.AMOUNTS, this::progress);
+        unblinder = new Unblinder(parts, witnesses, purpose == Purpose.AMOUNTS, this::conclude);
         follower = new Follower(parts, self.shard() == 0 ? auction.reserves().size() : 0, this::conclude);
     }
 

@@ -1,5 +1,7 @@
 package gavel.core.opening;
 
+import gavel.protocol.opening.OpenedBundle;
+import java.util.ArrayList;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
@@ -39,34 +41,38 @@ final class Unblinder {
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
-    private record Preparation(ChunkId chunk) {}
+    /** Fewer cost more in messages and signatures. More are harder to spread over the witnesses. */
+private static final int HEADS_IN_A_BUNDLE = 512;
+
+private record Preparation(ChunkId chunk) {}
 
     /** Made for the combination and the heads that the chunk had then. A bar can change the first alone. */
-    private record Ready(Locked locked, Places needless, Unblinding unblinding) {}
+private record Ready(LockedChunk from, Unblinding unblinding) {}
 
-    private record Unblinded(Elements keys, OpenedHeads heads, Signature endorsement) {}
+private record Unblinded(Keys keys, Witnesses.Endorsed endorsed) {}
 
     private final Parts parts;
     private final Self self;
     private final Witnesses witnesses;
     private final boolean wanted;
     private final AmountsVerifier verifier;
-    private final Consumer<ChunkState> onProgress;
+    private final KeyChecker checker;
+private final Runnable onProgress;
     private final Map<ChunkId, Ready> prepared = new HashMap<>();
 
-    /** Kept so that asking again makes no job, and cannot keep the workers from taking over. */
-    private final Map<ChunkId, Signature> endorsed = new HashMap<>();
+    
 
     private long able;
     private int mostPrepared;
 
     /** @param wanted false if nobody needs the amounts */
-    Unblinder(Parts parts, Witnesses witnesses, boolean wanted, Consumer<ChunkState> onProgress) {
+    Unblinder(Parts parts, Witnesses witnesses, boolean wanted, Runnable onProgress) {
         this.wanted = wanted;
         this.parts = parts;
         this.self = parts.self();
         this.witnesses = witnesses;
-        this.verifier = new AmountsVerifier(parts, onProgress);
+        this.verifier = new AmountsVerifier(parts, this::open);
+this.checker = new KeyChecker(parts, witnesses, this::open);
         this.onProgress = onProgress;
         this.mostPrepared = ShardLimits.preparedChunksIn(self.host().heapBytes());
     }
@@ -92,15 +98,17 @@ final class Unblinder {
 
     /** Queues the chunks whose first turn this validator has. Until the blinds are open, idle workers prepare them. */
     void start(List<ChunkState> states) {
+List<ChunkState> own = new ArrayList<>();
         for (ChunkState state : states) {
             if (!state.isLocked()) {
                 prepared.remove(state.id);
             } else if (!mayOpen()) {
                 parts.jobs().addOptional(new Preparation(state.id), () -> prepare(state));
-            } else if (parts.turns().place(state) == 0) {
-                parts.jobs().add(Step.UNBLIND, self.validator(), state.id, () -> unblind(state));
-            }
-        }
+            } else if (parts.turns().place(state) == 0 && !state.isAdvancing()) {
+                own.add(state);
+}
+}
+bundles(own).forEach(bundle -> parts.jobs().add(Step.UNBLIND, self.validator(), bundle.getFirst().id, () -> unblind(bundle)));
     }
 
     /**
@@ -112,30 +120,35 @@ final class Unblinder {
             return;
         }
         Turns turns = parts.turns();
-        parts.chunks().locked().stream()
-                .filter(state -> turns.isDue(state, Timer.KEYS_TURN.ns())
+        List<ChunkState> due = parts.chunks().locked().stream().filter(state -> !state.isAdvancing()).filter(state -> turns.isDue(state, Timer.KEYS_TURN.ns())
                         || (turns.place(state) == 1 && parts.nowNs() - turns.readyNs(state) >= Timer.KEYS_TURN.ns()))
                 .sorted(Comparator.comparingInt(turns::place).reversed())
-                .forEachOrdered(state -> parts.jobs().addOptional(state.id, () -> unblind(state)));
+                .toList();
+bundles(due).forEach(bundle -> parts.jobs().addOptional(bundle.getFirst().id, () -> unblind(bundle)));
     }
 
     /** Looks at a sender's keys or amounts for a chunk that has a combination here. */
     void review(ChunkState state, int sender) {
-        if (!mayOpen()) {
-            return;
-        }
-        if (!state.isLocked()) {
-            parts.inbox().take(sender, state.id, Unsealed.class);
-        } else if (parts.inbox().peek(sender, state.id, Unsealed.class).isPresent()) {
-            verifier.add(state, sender);
-        }
-        Signature endorsement = endorsed.get(state.id);
-        if (endorsement != null) {
-            parts.inbox().take(sender, state.id, Keys.class).ifPresent(_ -> answer(state, sender, endorsement));
-        } else if (parts.inbox().peek(sender, state.id, Keys.class).isPresent()) {
-            parts.jobs().add(Step.WITNESS, sender, state.id, () -> witness(state, sender));
-        }
-    }
+        if (mayOpen()) {
+verifier.review(state.id, sender);
+checker.review(state.id, sender);
+}
+}
+
+private List<List<ChunkState>> bundles(List<ChunkState> states) {
+List<List<ChunkState>> bundles = new ArrayList<>();
+int heads = 0;
+for (ChunkState state : states) {
+int more = state.headCount(parts.heads());
+if (bundles.isEmpty() || heads + more > HEADS_IN_A_BUNDLE || bundles.getLast().size() == OpenedBundle.MAX_CHUNKS) {
+bundles.add(new ArrayList<>());
+heads = 0;
+}
+bundles.getLast().add(state);
+heads += more;
+}
+return bundles;
+}
 
     /** Witnesses sign exactly the final heads, so that all sign the same whichever combination each holds. */
     private boolean mayOpen() {
@@ -144,8 +157,7 @@ final class Unblinder {
 
     private Optional<Unblinding> ready(ChunkState state) {
         return Optional.ofNullable(prepared.get(state.id))
-                .filter(ready -> ready.locked().equals(state.stage())
-                        && ready.needless().equals(parts.heads().needless(state.id)))
+                .filter(ready -> ready.from().equals(LockedChunk.of(parts, state)))
                 .map(Ready::unblinding);
     }
 
@@ -159,114 +171,54 @@ final class Unblinder {
                 || parts.blinds().open().isPresent()) {
             return Optional.empty();
         }
-        Places needless = parts.heads().needless(state.id);
-        return Jobs.job(
-                () -> {
-                    Bodies bodies = state.source.bodies(locked, needless);
-                    return new Unblinding(bodies.u(), bodies.blinded());
-                },
-                made -> {
-                    if (state.stage().equals(locked)) {
-                        prepared.put(state.id, new Ready(locked, needless, made));
-                    }
-                });
-    }
+        LockedChunk chunk = LockedChunk.of(parts, state);
+return Jobs.job(() -> {
+Bodies bodies = chunk.bodies();
+return new Unblinding(bodies.u(), bodies.blinded());
+}, made -> {
+if (state.stage().equals(locked)) {
+prepared.put(state.id, new Ready(chunk, made));
+}
+});
+}
 
-    private Optional<Job<?>> unblind(ChunkState state) {
-        if (!(state.stage() instanceof Locked locked) || state.isAdvancing()) {
-            return Optional.empty();
-        }
-        OpenBlinds blinds = parts.blinds().open().orElseThrow();
-        Places needless = parts.heads().needless(state.id);
-        Optional<Unblinding> ready = ready(state);
-        boolean sends = parts.turns().place(state) <= LAST_PLACE_TO_SEND;
-        parts.turns().take(state);
-        return state.advancingJob(
-                () -> {
-                    Bodies bodies = state.source.bodies(locked, needless);
-                    Scalar blind = blind(locked, blinds);
-                    return unblinded(
-                            state,
-                            bodies,
-                            ready.map(unblinding -> unblinding.keys(blind))
-                                    .orElseGet(() -> Unblinding.keys(bodies.u(), bodies.blinded(), blind)));
-                },
-                done -> {
-                    if (sends
-                            && state.isLocked()
-                            && self.active()
-                            && !parts.turns().settled()) {
-                        witnesses.call(
-                                state, locked.combination().members(), done.keys(), done.heads(), done.endorsement());
-                    }
-                    endorsed.put(state.id, done.endorsement());
-                    parts.chunks().move(state, new Open(done.heads()));
-                    onProgress.accept(state);
-                });
-    }
+private Optional<Job<?>> unblind(List<ChunkState> bundle) {
+List<ChunkState> states = bundle.stream().filter(state -> state.isLocked() && !state.isAdvancing()).toList();
+if (states.isEmpty()) {
+return Optional.empty();
+}
+OpenBlinds blinds = parts.blinds().open().orElseThrow();
+List<ChunkId> ids = states.stream().map(state -> state.id).toList();
+List<LockedChunk> chunks = states.stream().map(state -> LockedChunk.of(parts, state)).toList();
+List<Optional<Unblinding>> ready = states.stream().map(this::ready).toList();
+boolean sends = states.stream().anyMatch(state -> parts.turns().place(state) <= LAST_PLACE_TO_SEND);
+states.forEach(parts.turns()::take);
+return ChunkState.advancingJob(states, () -> unblind(ids, chunks, ready, blinds), done -> {
+if (sends && states.stream().anyMatch(ChunkState::isLocked) && self.active() && !parts.turns().settled()) {
+witnesses.call(states.getFirst(), chunks.getFirst().locked(), done.keys(), done.endorsed());
+}
+open(done.endorsed().opened());
+});
+}
 
-    /** A chunk that is already open here needs no look at the keys: the signature is on the amounts. */
-    private Optional<Job<?>> witness(ChunkState state, int sender) {
-        if (state.isAdvancing()) {
-            return Optional.empty();
-        }
-        return parts.inbox()
-                .take(sender, state.id, Keys.class)
-                .filter(_ -> !parts.peers().isLiar(sender))
-                .flatMap(keys -> switch (state.stage()) {
-                    case Locked locked -> check(state, sender, locked, keys.keys());
-                    case Open(OpenedHeads heads) ->
-                        Jobs.job(
-                                () -> witnesses.endorse(state.id, heads),
-                                endorsement -> answer(state, sender, endorsement));
-                    case Uncombined _ -> Optional.empty();
-                });
-    }
+private Unblinded unblind(List<ChunkId> ids, List<LockedChunk> chunks, List<Optional<Unblinding>> ready, OpenBlinds blinds) {
+List<Elements> keys = new ArrayList<>();
+List<OpenedHeads> heads = new ArrayList<>();
+for (LockedChunk chunk : chunks) {
+Bodies bodies = chunk.bodies();
+Scalar blind = chunk.blind(self.cluster().key(), blinds);
+keys.add(ready.get(keys.size()).map(unblinding -> unblinding.keys(blind)).orElseGet(() -> Unblinding.keys(bodies.u(), bodies.blinded(), blind)));
+heads.add(bodies.open(keys.getLast()));
+}
+return new Unblinded(new Keys(parts.auction(), ids, keys), witnesses.endorse(new OpenedBundle(ids, heads)));
+}
 
-    private Optional<Job<?>> check(ChunkState state, int sender, Locked locked, Elements keys) {
-        OpenBlinds blinds = parts.blinds().open().orElseThrow();
-        Places needless = parts.heads().needless(state.id);
-        return state.advancingJob(
-                () -> {
-                    Bodies bodies = state.source.bodies(locked, needless);
-                    Scalar blind = blind(locked, blinds);
-                    return locked.prepared()
-                                    .filter(_ -> bodies.areAllCombined())
-                                    .map(ready -> ready.check().passes(keys, blind))
-                                    .orElseGet(() -> KeyCheck.passes(
-                                            bodies.u(),
-                                            bodies.blinded(),
-                                            keys,
-                                            blind,
-                                            self.host().random()))
-                            ? Optional.of(unblinded(state, bodies, keys))
-                            : Optional.<Unblinded>empty();
-                },
-                right -> {
-                    right.ifPresentOrElse(
-                            done -> {
-                                answer(state, sender, done.endorsement());
-                                parts.chunks().move(state, new Open(done.heads()));
-                            },
-                            () -> parts.peers().caught(sender));
-                    onProgress.accept(state);
-                });
-    }
-
-    private Unblinded unblinded(ChunkState state, Bodies bodies, Elements keys) {
-        OpenedHeads heads = bodies.open(keys);
-        return new Unblinded(keys, heads, witnesses.endorse(state.id, heads));
-    }
-
-    private void answer(ChunkState state, int asker, Signature endorsement) {
-        endorsed.put(state.id, endorsement);
-        self.send(asker, new Witnessed(parts.auction(), state.id, endorsement));
-    }
-
-    private Scalar blind(Locked locked, OpenBlinds blinds) {
-        OpenedChunk opened = OpenedChunk.of(locked.combination(), blinds);
-        return locked.prepared()
-                .map(ready -> ready.members().combineScalars(opened.blinds()))
-                .orElseGet(() -> opened.blind(self.cluster().key()));
-    }
+private void open(OpenedBundle opened) {
+for (int i = 0; i < opened.chunks().size(); i++) {
+Open next = new Open(opened.heads().get(i));
+prepared.remove(opened.chunks().get(i));
+parts.chunks().get(opened.chunks().get(i)).filter(ChunkState::isLocked).ifPresent(state -> parts.chunks().move(state, next));
+}
+onProgress.run();
+}
 }

@@ -1,5 +1,7 @@
 package gavel.core.opening;
 
+import gavel.core.opening.ChunkState.Locked;
+import gavel.protocol.opening.OpenedBundle;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -26,21 +28,21 @@ import java.util.Optional;
  * the amounts. One of those is honest, so the others check only the signatures.
  *
  * <p>A validator is sent more keys only as it answers, so each machine does as much as it has time for, and a slow one
- * holds only a few chunks. Those go to a second validator once that has nothing else to answer.
+ * holds only a few bundles. Those go to a second validator once that has nothing else to answer.
  */
 final class Witnesses {
-    /** With four whole chunks from each peer, a witness has work for longer than a round trip. */
-    private static final int MAX_UNANSWERED = 4 * ChunkId.MAX_SIZE;
+    /** With so many bundles from each peer, a witness has work for longer than a round trip. */
+private static final int MAX_UNANSWERED = 3;
 
-    /** A check costs at least as much as so many keys. */
-    private static final int LEAST_WEIGHT = 128;
+/** Amounts that this validator knows to be right, with its signature. */
+record Endorsed(OpenedBundle opened, Signature signature) {}
 
     /** The signatures being gathered for keys that were computed here. Each long has a bit for each validator. */
     private final class Hearing {
         final Keys keys;
-        final OpenedHeads heads;
+        final OpenedBundle opened;
         final List<Integer> order;
-        /** The combination's members have prepared the check, and anyone else does three times the work. */
+        /** Who should check it. Where the combination's members have prepared that, anyone else does three times the work. */
         final long members;
 
         final long beganNs = parts.nowNs();
@@ -50,25 +52,23 @@ final class Witnesses {
         long awaited;
         long overdue;
 
-        Hearing(ChunkState state, List<Integer> members, Keys keys, OpenedHeads heads) {
+        Hearing(ChunkState state, Locked locked, Keys keys, OpenedBundle opened) {
             this.keys = keys;
-            this.heads = heads;
+            this.opened = opened;
             this.order = state.order;
-            this.members = members.stream().mapToLong(member -> 1L << member).sum();
+            this.members = (state.expectsLinks(parts.heads()) ? order : locked.combination().members()).stream().mapToLong(member -> 1L << member).sum();
         }
 
-        int weight() {
-            return Math.max(LEAST_WEIGHT, keys.keys().size());
-        }
+        
     }
 
     private final Parts parts;
     private final Self self;
-    /** By validator, the weight of the chunks that it has yet to answer for. */
+    /** By validator, the bundles that it has yet to answer for. */
     private final int[] unanswered;
 
-    private final Map<ChunkId, Hearing> hearings = new HashMap<>();
-    private final Map<ChunkId, Hearing> unfinished = new LinkedHashMap<>();
+    private final Map<List<ChunkId>, Hearing> hearings = new HashMap<>();
+    private final Map<List<ChunkId>, Hearing> unfinished = new LinkedHashMap<>();
 
     Witnesses(Parts parts) {
         this.parts = parts;
@@ -76,21 +76,21 @@ final class Witnesses {
         this.unanswered = new int[self.cluster().size() + 1];
     }
 
-    /** This validator's signature on amounts that it knows to be right. Any thread may call it. */
-    Signature endorse(ChunkId chunk, OpenedHeads heads) {
-        return self.identity().sign(statement(chunk, heads));
-    }
+    /** Any thread may call it. */
+Endorsed endorse(OpenedBundle opened) {
+return new Endorsed(opened, self.identity().sign(opened.statement(parts.auction(), self.shard())));
+}
 
-    /** Has keys that were computed here checked, and then sends their amounts to everyone. */
-    void call(ChunkState state, List<Integer> members, Elements keys, OpenedHeads heads, Signature own) {
-        Hearing hearing = new Hearing(state, members, new Keys(parts.auction(), state.id, keys), heads);
-        hearings.put(state.id, hearing);
-        unfinished.put(state.id, hearing);
-        onWitnessed(self.validator(), new Witnessed(parts.auction(), state.id, own));
-    }
+/** Has keys that were computed here checked, by witnesses that suit their first chunk, and then sends their amounts to everyone. */
+void call(ChunkState first, Locked locked, Keys keys, Endorsed own) {
+Hearing hearing = new Hearing(first, locked, keys, own.opened());
+hearings.put(keys.chunks(), hearing);
+unfinished.put(keys.chunks(), hearing);
+onWitnessed(self.validator(), new Witnessed(parts.auction(), keys.chunks(), own.signature()));
+}
 
     void onWitnessed(int sender, Witnessed witnessed) {
-        Hearing hearing = hearings.get(witnessed.chunk());
+        Hearing hearing = hearings.get(witnessed.chunks());
         if (hearing != null && (hearing.signed & 1L << sender) == 0) {
             stopAwaiting(hearing, sender);
             hearing.signed |= 1L << sender;
@@ -132,7 +132,7 @@ final class Witnesses {
             if (witness == 0) {
                 return;
             }
-            unanswered[witness] += hearing.weight();
+            unanswered[witness]++;
             hearing.awaited |= 1L << witness;
             hearing.askedNs[witness] = parts.nowNs();
             self.send(witness, hearing.keys);
@@ -156,29 +156,27 @@ final class Witnesses {
     }
 
     private void stopAwaiting(Hearing hearing, int witness) {
-        unanswered[witness] -= (int) (hearing.awaited >>> witness & 1) * hearing.weight();
+        unanswered[witness] -= (int) (hearing.awaited >>> witness & 1) ;
         hearing.awaited &= ~(1L << witness);
         hearing.overdue &= hearing.awaited;
     }
 
     private void conclude(Hearing hearing) {
-        ChunkId chunk = hearing.keys.chunk();
-        if (unfinished.containsKey(chunk)
+        if (unfinished.containsKey(hearing.keys.chunks())
                 && hearing.endorsements.size() >= self.cluster().overlap()) {
-            parts.jobs().add(Step.SIGNATURES, self.validator(), chunk, () -> verify(hearing));
+            parts.jobs().add(Step.SIGNATURES, self.validator(), hearing.keys.chunk(), () -> verify(hearing));
         }
     }
 
     private Optional<Job<?>> verify(Hearing hearing) {
-        ChunkId chunk = hearing.keys.chunk();
         List<Endorsement> endorsements =
                 List.copyOf(hearing.endorsements.subList(0, self.cluster().overlap()));
         return Jobs.job(
-                () -> Endorsement.forged(self.cluster(), statement(chunk, hearing.heads), endorsements), liars -> {
+                () -> Endorsement.forged(self.cluster(), hearing.opened.statement(parts.auction(), self.shard()), endorsements), liars -> {
                     liars.forEach(parts.peers()::caught);
                     hearing.endorsements.removeIf(endorsement -> liars.contains(endorsement.validator()));
                     if (liars.isEmpty()) {
-                        unfinished.remove(chunk);
+                        unfinished.remove(hearing.keys.chunks());
                         announce(hearing, endorsements);
                     } else {
                         conclude(hearing);
@@ -191,10 +189,8 @@ final class Witnesses {
         List<Peer> rest = self.shardPeers().stream()
                 .filter(peer -> (hearing.signed & 1L << peer.validator()) == 0)
                 .toList();
-        self.host().send(rest, new Unsealed(parts.auction(), hearing.keys.chunk(), hearing.heads, endorsements));
+        self.host().send(rest, new Unsealed(parts.auction(), hearing.opened, endorsements));
     }
 
-    private Digest statement(ChunkId chunk, OpenedHeads heads) {
-        return heads.statement(parts.auction(), self.shard(), chunk);
-    }
+    
 }

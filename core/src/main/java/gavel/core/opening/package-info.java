@@ -11,7 +11,7 @@
  *       them into a {@code Proposal}, and has the members confirm that. {@code Sharer} is a member's side.
  *   <li>{@code CombinationStore} verifies and stores the combination, by the members' signed <em>testimony</em>.
  *   <li>{@code Unlocker} votes once every chunk has one. After the unlock, {@code Releaser} opens the {@code Blinds}.
- *   <li>{@code Unblinder} computes the chunk's keys, or checks another's. {@code Witnesses} gathers the checkers'
+ *   <li>{@code Unblinder} computes the chunk's keys, and {@code KeyChecker} checks another's, a bundle of chunks at a time. {@code Witnesses} gathers the checkers'
  *       signatures on the amounts, and {@code AmountsVerifier} takes amounts that come with those.
  * </ol>
  *

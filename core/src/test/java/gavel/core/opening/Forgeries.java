@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.protocol.opening.OpenedBundle;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Elements;
@@ -30,7 +31,11 @@ final class Forgeries {
         return new Claim(claim.key(), wrong(claim.elements()));
     }
 
-    static OpenedHeads wrong(OpenedHeads heads) {
+    static OpenedBundle wrong(OpenedBundle right) {
+return new OpenedBundle(right.chunks(), right.heads().stream().map(Forgeries::wrong).toList());
+}
+
+private static OpenedHeads wrong(OpenedHeads heads) {
         return OpenedHeads.of(
                 Collections.nCopies(heads.all().size(), new OpenedHeads.Head(new Content(0, 0), Optional.empty())));
     }

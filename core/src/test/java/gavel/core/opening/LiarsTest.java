@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.protocol.opening.OpenedBundle;
 import static gavel.core.opening.Forgeries.wrong;
 import static gavel.core.opening.Openings.DAY;
 import static java.time.Duration.ofSeconds;
@@ -126,7 +127,7 @@ class LiarsTest {
 
     @Test
     void witnessesWhoSignSomethingElseAreReplaced() {
-        lie(message -> message instanceof Witnessed w ? new Witnessed(w.auction(), w.chunk(), NO_SIGNATURE) : message);
+        lie(message -> message instanceof Witnessed w ? new Witnessed(w.auction(), w.chunks(), NO_SIGNATURE) : message);
     }
 
     @Test
@@ -139,9 +140,9 @@ class LiarsTest {
     void amountsThatOnlyLiarsSignedAreNeverAccepted(int signatures) {
         lie(message -> {
             if (message instanceof Unsealed u) {
-                OpenedHeads zeros = Forgeries.wrong(u.heads());
+                OpenedBundle zeros = Forgeries.wrong(u.opened());
                 return new Unsealed(
-                        u.auction(), u.chunk(), zeros, byLiars(zeros.statement(u.auction(), 0, u.chunk()), signatures));
+                        u.auction(), zeros, byLiars(zeros.statement(u.auction(), 0), signatures));
             }
             return message;
         });
@@ -154,13 +155,13 @@ class LiarsTest {
     void amountsAreRightEvenWithOneLiarTooMany() {
         lie(message -> {
             if (message instanceof Unsealed u) {
-                OpenedHeads zeros = Forgeries.wrong(u.heads());
-                Digest statement = zeros.statement(u.auction(), 0, u.chunk());
+                OpenedBundle zeros = Forgeries.wrong(u.opened());
+                Digest statement = zeros.statement(u.auction(), 0);
                 List<Endorsement> three = IntStream.of(2, 3, 4)
                         .mapToObj(liar -> new Endorsement(
                                 liar, DAY.identities.get(liar - 1).sign(statement)))
                         .toList();
-                return new Unsealed(u.auction(), u.chunk(), zeros, three);
+                return new Unsealed(u.auction(), zeros, three);
             }
             return message;
         });
@@ -169,13 +170,13 @@ class LiarsTest {
     @Test
     void witnessesSignaturesDoNotCoverOtherAmounts() {
         lie(message -> message instanceof Unsealed u
-                ? new Unsealed(u.auction(), u.chunk(), Forgeries.wrong(u.heads()), u.witnesses())
+                ? new Unsealed(u.auction(), Forgeries.wrong(u.opened()), u.witnesses())
                 : message);
     }
 
     @Test
     void wrongKeysAreNeverAccepted() {
-        lie(message -> message instanceof Keys k ? new Keys(k.auction(), k.chunk(), wrong(k.keys())) : message);
+        lie(message -> message instanceof Keys k ? new Keys(k.auction(), k.chunks(), k.keys().stream().map(Forgeries::wrong).toList()) : message);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.core.message.OpeningMessage.Keys;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,14 @@ class LinkedOpeningTest {
     }
 
     @Test
+void chunksWithFewHeadsShareTheirMessagesAfterTheRelease() {
+all.crash(6, 7);
+all.close();
+all.assertOpensWithin(ofSeconds(2));
+assertThat(all.sent(Keys.class)).anyMatch(sent -> ((Keys) sent.message()).chunks().size() > 1);
+}
+
+@Test
     void aProcessKnowsWhenManyHeadsLackShares() {
 
         all.tamper = sent -> sent.message() instanceof Ask ? null : sent;

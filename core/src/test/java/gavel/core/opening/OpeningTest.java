@@ -151,7 +151,7 @@ class OpeningTest {
         all.assertOpensWithin(ofMillis(400));
         assertThat(all.sent(Shared.class)).hasSize(3 * DAY.cluster.quorum() + 3 * DAY.cluster.size());
         assertThat(all.sent(Confirm.class)).hasSize(6 * DAY.cluster.quorum());
-        assertThat(all.sent(Keys.class)).hasSize(6 * (DAY.cluster.overlap() - 1));
+        assertThat(all.sent(Keys.class)).flatMap(sent -> ((Keys) sent.message()).chunks()).hasSize(6 * (DAY.cluster.overlap() - 1));
     }
 
     @Test

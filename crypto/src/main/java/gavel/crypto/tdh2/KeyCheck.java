@@ -1,5 +1,7 @@
 package gavel.crypto.tdh2;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
@@ -28,18 +30,29 @@ public final class KeyCheck {
                 Group.standard().concat(Unblinding.terms(u.weightedSum(weights), blinded.weightedSum(weights))));
     }
 
-    /** The whole check at once, which is less work in all. */
-    public static boolean passes(Elements u, Elements blinded, Elements keys, Scalar blind, RandomGenerator random) {
-        byte[] seed = new byte[32];
-        random.nextBytes(seed);
-        List<Scalar> weights = Weights.deriveShort(seed, u.size());
-        return keys.decode(u.size())
-                .map(points -> Unblinding.points(blinded).subtract(points).weightedSum(weights))
-                .map(sum ->
-                        sum.subtract(Unblinding.points(u).weightedSum(weights).multiplyPublic(blind)))
-                .filter(rest -> rest.identities().get(0))
-                .isPresent();
-    }
+    /** Someone's keys for a run, with what they must follow from. */
+public record Run(Elements u, Elements blinded, Scalar blind, Elements keys) {}
+
+/** The whole check at once, of runs that may each have another blind. Many short ones cost no more than one long one. */
+public static boolean allPass(List<Run> runs, RandomGenerator random) {
+if (runs.stream().anyMatch(run -> run.keys().size() != run.u().size())) {
+return false;
+}
+byte[] seed = new byte[32];
+random.nextBytes(seed);
+Points keys = joined(runs, Run::keys);
+List<Scalar> weights = Weights.deriveShort(seed, keys.size());
+List<Scalar> timesBlinds = new ArrayList<>();
+for (Run run : runs) {
+weights.subList(timesBlinds.size(), timesBlinds.size() + run.u().size()).forEach(weight -> timesBlinds.add(weight.multiply(run.blind())));
+}
+Points removed = joined(runs, Run::blinded).subtract(keys).weightedSum(weights);
+return keys.allValid() && removed.subtract(joined(runs, Run::u).weightedSum(timesBlinds)).identities().get(0);
+}
+
+private static Points joined(List<Run> runs, Function<Run, Elements> part) {
+return Unblinding.points(runs.stream().map(part).reduce(new Elements(new byte[0]), Elements::followedBy));
+}
 
     /** Whether {@link Unblinding#keys} would give these. */
     public boolean passes(Elements keys, Scalar blind) {

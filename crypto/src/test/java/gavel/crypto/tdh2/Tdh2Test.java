@@ -216,7 +216,7 @@ class Tdh2Test {
         assertThat(opened(keys)).isEqualTo(COUNT);
         assertThat(new Unblinding(checked.u(), w).keys(z)).isEqualTo(keys);
         for (Predicate<Elements> check : List.<Predicate<Elements>>of(
-                given -> prepared.passes(given, z), given -> KeyCheck.passes(checked.u(), w, given, z, random))) {
+                given -> prepared.passes(given, z), given -> KeyCheck.allPass(List.of(new KeyCheck.Run(checked.u(), keys, Scalar.ZERO, keys), new KeyCheck.Run(checked.u(), w, z, given)), random))) {
             assertThat(check).accepts(keys).rejects(replaceOne(keys), w, keys.followedBy(keys));
             for (int position = 0; position < COUNT; position++) {
                 byte[] wrong = keys.packed().clone();

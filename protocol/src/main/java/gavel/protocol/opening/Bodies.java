@@ -42,7 +42,11 @@ public final class Bodies {
         return ranks.length == combined.size();
     }
 
-    /** The u of each valid head. */
+    public int validCount() {
+return ranks.length;
+}
+
+/** The u of each valid head. */
     public Elements u() {
         ByteBuffer all = ByteBuffer.allocate(ranks.length * Element.SIZE);
         heads.forEach(head ->

@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import java.util.stream.Stream;
 import gavel.crypto.tdh2.Elements;
 import gavel.protocol.lane.LaneId;
 import java.util.ArrayList;
@@ -40,9 +41,9 @@ public record ChunkId(Optional<LaneId> lane, int index) implements Comparable<Ch
         return ids;
     }
 
-    public static void requireFits(Elements elements) {
-        if (elements.size() > MAX_SIZE) {
-            throw new IllegalArgumentException("no chunk has " + elements);
+    public static void requireFits(Elements... elements) {
+if (Stream.of(elements).mapToLong(Elements::size).sum() > MAX_SIZE) {
+throw new IllegalArgumentException("no chunk has " + List.of(elements));
         }
     }
 

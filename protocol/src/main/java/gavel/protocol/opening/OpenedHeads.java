@@ -16,17 +16,21 @@ import java.util.Optional;
  * another follows. Nobody may change the array.
  */
 public record OpenedHeads(byte[] packed) {
-    private static final Domain STATEMENT = new Domain("chunk-heads");
+    
     private static final int MOST_HEAD_BYTES = 15 + BidKey.SIZE;
 
     /** It has its key only if it has a link, so bids without links cost 4 bytes each. */
     public record Head(Content content, Optional<BidKey> key) {}
 
     public OpenedHeads {
-        if (packed.length > ChunkId.MAX_SIZE * MOST_HEAD_BYTES) {
-            throw new IllegalArgumentException(packed.length + " bytes are not the heads of a chunk");
-        }
-    }
+requireFits(packed.length);
+}
+
+static void requireFits(int bytes) {
+if (bytes > ChunkId.MAX_SIZE * MOST_HEAD_BYTES) {
+throw new IllegalArgumentException(bytes + " bytes are not the heads of a chunk");
+}
+}
 
     public static OpenedHeads of(List<Head> heads) {
         ByteBuffer out = ByteBuffer.allocate(heads.size() * MOST_HEAD_BYTES);
@@ -53,10 +57,7 @@ public record OpenedHeads(byte[] packed) {
         return heads;
     }
 
-    /** What a witness signs to say that the chunk's heads in the final cut open to this. */
-    public Digest statement(Digest auction, int shard, ChunkId chunk) {
-        return STATEMENT.hash(auction, shard, chunk, this);
-    }
+    
 
     @Override
     public boolean equals(Object other) {

@@ -37,7 +37,9 @@ public record Places(byte[] bits) {
 
     /** The other positions of a chunk of this size, in rising order. */
     public int[] rest(int size) {
-        return IntStream.range(0, size).filter(position -> !has(position)).toArray();
+        BitSet rest = BitSet.valueOf(bits).get(0, size);
+rest.flip(0, size);
+return rest.stream().toArray();
     }
 
     @Override

@@ -34,9 +34,12 @@ public final class Run {
     public static Run ofBids(Digest auction, ChunkId id, List<CheckedBatch> lane, int length) {
         int end = Math.min(id.end(), length);
         List<CheckedBatch> batches =
-                List.copyOf(lane.subList(indexHolding(lane, id.start()), indexHolding(lane, end - 1) + 1));
-        return new Run(auction, end - id.start(), position -> {
-            CheckedBatch checked = holding(batches, id.start() + position);
+                lane.subList(indexHolding(lane, id.start()), indexHolding(lane, end - 1) + 1);
+        List<CheckedBatch> filled = batches.stream().filter(checked -> checked.batch().header().count() > 0).toList();
+int[] firsts = filled.stream().mapToInt(checked -> checked.batch().header().first()).toArray();
+return new Run(auction, end - id.start(), position -> {
+int found = Arrays.binarySearch(firsts, id.start() + position);
+CheckedBatch checked = filled.get(found >= 0 ? found : -found - 2);
             BatchHeader header = checked.batch().header();
             int index = id.start() + position - header.first();
             return Envelope.bid(

@@ -1,5 +1,6 @@
 package gavel.rehearsal.lies;
 
+import gavel.protocol.opening.OpenedBundle;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
@@ -26,8 +27,9 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
     private void announce(OpeningMessage.OfChunk about, Testimony testimony) {
         OpenedHeads heads = OpenedHeads.of(Collections.nCopies(
                 testimony.openable().size(), new OpenedHeads.Head(new Content(1, 0), Optional.empty())));
-        List<Endorsement> witnesses = new ArrayList<>(
-                cabal.endorse(heads.statement(about.auction(), forger.peer().shard(), about.chunk())));
+        OpenedBundle opened = new OpenedBundle(List.of(about.chunk()), List.of(heads));
+List<Endorsement> witnesses = new ArrayList<>(
+                cabal.endorse(opened.statement(about.auction(), forger.peer().shard())));
         // They are too few, so it often pads them: with a repeat, or with a signature under another's name.
         if (forger.random().nextBoolean()) {
             Endorsement first = witnesses.getFirst();
@@ -36,6 +38,6 @@ record FalseAmounts(Forger forger, Cabal cabal) implements Deceit {
                     : forger.shard().getFirst().validator();
             witnesses.add(new Endorsement(named, first.signature()));
         }
-        forger.broadcast(new OpeningMessage.Unsealed(about.auction(), about.chunk(), heads, witnesses));
+        forger.broadcast(new OpeningMessage.Unsealed(about.auction(), opened, witnesses));
     }
 }

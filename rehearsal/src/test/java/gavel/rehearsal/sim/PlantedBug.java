@@ -338,7 +338,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("protocol.opening.HeadTable", "&& !inSets.get(target)", ""),
             bug("keys made from the combination before a bar", MISLED)
                     .on(Scene.RECOMBINED)
-                    .in("core.opening.Unblinder", "ready.locked().equals(state.stage()) &&", ""),
+                    .in("core.opening.Unblinder", "ready.from().equals(LockedChunk.of(parts, state))", "ready.from().needless().equals(parts.heads().needless(state.id))"),
             bug("one voucher too few", FORGERY_COUNTS)
                     .on(Scene.FALSE_VOUCHERS)
                     .in(
