@@ -40,7 +40,7 @@ final class Opener {
         Turns turns = parts.turns();
         List<ChunkState> due = parts.chunks().uncombined().stream()
                 .filter(state ->
-                        turns.isDue(state, turns.turnNs()) && !state.isAdvancing() && !attempts.containsKey(state.id))
+                        (turns.isDue(state, turns.turnNs()) || turns.shouldHelp(state)) && !state.isAdvancing() && !attempts.containsKey(state.id))
                 .sorted(Comparator.comparingInt(turns::place))
                 .toList();
         for (ChunkState state : due) {

@@ -91,7 +91,16 @@ final class Turns {
         return waitedNs >= turns * turnNs * busyFactor();
     }
 
-    /** Notes that this validator is about to do a chunk's work, so the one whose turn it was has left it undone. */
+    /**
+ * Whether this validator should open the chunk beside the one before it. After the cut, one slow opener would hold up
+ * everyone. With no validator to spare, the delay is more likely a member's, which would then have twice the work.
+ */
+boolean shouldHelp(ChunkState state) {
+return hurried() && !jobs.busy() && Long.bitCount(peers.able()) > self.cluster().quorum()
+&& place(state) == 1 && waitedNs(readyNs(state)) >= turnNs() / 2;
+}
+
+/** Notes that this validator is about to do a chunk's work, so the one whose turn it was has left it undone. */
     void take(ChunkState state) {
         state.order.stream()
                 .filter(validator -> (state.ahead & peers.willing() & 1L << validator) != 0)
