@@ -17,15 +17,26 @@ final class HeapReserve {
     /** With its header, an array of this size fills whole regions of the collector. */
     private static final int PIECE_BYTES = (32 << 20) - 64;
 
-    private HeapReserve() {}
+    private static final String LEAST_FREE = "MinHeapFreeRatio";
+
+private HeapReserve() {}
 
     /** {@code between} runs after each piece, and may throw to stop. */
-    static void take(long wantedBytes, Runnable between) {
+static void take(long wantedBytes, Runnable between) {
         HotSpotDiagnosticMXBean flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        // The collector is neither to add room of its own on top of the pieces, nor to give theirs back.
-        flags.setVMOption("MinHeapFreeRatio", "0");
+        String usual = flags.getVMOption(LEAST_FREE).getValue();
+// The collector is neither to add room of its own on top of the pieces, nor to give theirs back.
+        flags.setVMOption(LEAST_FREE, "0");
         flags.setVMOption("MaxHeapFreeRatio", "100");
-        Runtime jvm = Runtime.getRuntime();
+        try { fill(wantedBytes, between);
+// The pieces lie above the threshold for marking, which the first real bids would set off.
+System.gc();
+} finally {
+// A day that outgrows the reserve must get room again. It would otherwise stay above that threshold, and be marked without end.
+flags.setVMOption(LEAST_FREE, usual);
+} }
+
+private static void fill(long wantedBytes, Runnable between) { Runtime jvm = Runtime.getRuntime();
 
         // Held softly, so that a validator which needs the room meanwhile gets it, and does not run out of memory.
         List<SoftReference<byte[]>> pieces = new ArrayList<>();

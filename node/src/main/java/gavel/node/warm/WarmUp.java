@@ -109,8 +109,7 @@ public final class WarmUp implements AutoCloseable {
             giveWay();
             System.gc();
             HeapReserve.take(MemoryLimits.ofThisJvm().reserveBytes(), this::giveWay);
-            // The reserve's pieces lie above the threshold for marking, which the first real bids would set off.
-            System.gc();
+            
             LOG.info(
                     "warmed up with {} practice requests in {} s",
                     requests,

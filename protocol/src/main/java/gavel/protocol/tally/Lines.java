@@ -122,7 +122,7 @@ final class Lines implements LineRules.Table {
     }
 
     private int last(int hash, int slot, Line line) {
-        return cells.find(hash, other -> isOnLine(other, slot, line));
+        return cells.find(hash, filed -> isOnLine(filed, slot, line));
     }
 
     private void chain(int slot, int next) {
@@ -135,11 +135,7 @@ final class Lines implements LineRules.Table {
         }
     }
 
-    private boolean isOnLine(int slot, int other, Line othersLine) {
-        return register.key(slot) == register.key(other)
-                && register.lot(slot) == register.lot(other)
-                && register.line(slot).equals(othersLine);
-    }
+    private boolean isOnLine(int filed, int slot, Line line) { return register.key(filed) == register.key(slot) && register.lot(filed) == register.lot(slot) && register.line(filed).equals(line); }
 
     private boolean overrides(int slot, int other) {
         return register.precedence(slot).overrides(register.precedence(other));
