@@ -45,7 +45,7 @@ final class KeyTotals {
     }
 
     void prefetch(Entries entries, int from, int to) {
-        table.prefetch(from, to, i -> SlotTable.words(entries.key(i)));
+        table.prefetchKeys(entries, from, to);
     }
 
     long get(int key, Sum sum) {

@@ -11,7 +11,10 @@ import java.util.function.IntPredicate;
 public final class Cells {
     public static final int ABSENT = -1;
 
-    private static final int PAGE_BITS = 11;
+    /** So many searches can be {@linkplain #prefetch prefetched} together, and still be in the nearest caches when they come. */
+public static final int AT_ONCE = 64;
+
+private static final int PAGE_BITS = 11;
     private static final int PAGE_CELLS = 1 << PAGE_BITS;
     private static final int CELLS_IN_A_CACHE_LINE = 8;
 

@@ -82,7 +82,10 @@ public final class SlotTable {
         prefetched = sum;
     }
 
-    public Digest slot(int number) {
+    /** For a table of keys. */
+public void prefetchKeys(Entries entries, int from, int to) { prefetch(from, to, i -> words(entries.key(i))); }
+
+public Digest slot(int number) {
         return rows.digest(number);
     }
 

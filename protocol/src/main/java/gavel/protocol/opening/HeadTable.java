@@ -1,5 +1,6 @@
 package gavel.protocol.opening;
 
+import gavel.protocol.bid.Cells;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -78,7 +79,8 @@ public final class HeadTable {
         Lane lane = lane(checked.batch().header().lane());
         for (int index = 0; index < entries.count(); index++) {
 
-            int row = rows.add(lane);
+            if (index % Cells.AT_ONCE == 0) { keyNumbers.prefetchKeys(entries, index, Math.min(entries.count(), index + Cells.AT_ONCE)); }
+int row = rows.add(lane);
             if (!entries.isOld() && checked.wellSigned().get(index) && entries.isSealed(index)) {
                 addSealed(row, entries, index);
             }

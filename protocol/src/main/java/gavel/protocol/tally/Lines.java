@@ -1,5 +1,7 @@
 package gavel.protocol.tally;
 
+import gavel.wire.Digest;
+import java.util.function.IntFunction;
 import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
@@ -48,7 +50,10 @@ final class Lines implements LineRules.Table {
         }
     }
 
-    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
+    /** See {@link Cells#prefetch}. */
+void prefetch(int from, int to, IntFunction<Digest> lines) { cells.prefetch(SlotTable.hashes(from, to, lines, register.salt())); }
+
+/** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
     void putInOrder(BitSet absent) {
         disordered.andNot(overridden);
         BitSet buried = (BitSet) absent.clone();

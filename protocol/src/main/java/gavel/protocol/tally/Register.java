@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.bid.Cells;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -259,7 +260,8 @@ public final class Register {
         keep(lane, checked.batch().header().number(), checked.batch().body());
         for (int index = 0; index < entries.count(); index++) {
 
-            int lot = entries.isCommit(index) ? lots() : entries.lot(index);
+            if (index % Cells.AT_ONCE == 0) { prefetch(checked, index, Math.min(entries.count(), index + Cells.AT_ONCE)); }
+int lot = entries.isCommit(index) ? lots() : entries.lot(index);
             int unused = rows[lot] % block == 0 ? numbers() : numberOf(lot, rows[lot]);
             Digest slot = checked.slot(index);
             int number = slots.add(slot, unused);
@@ -289,7 +291,14 @@ public final class Register {
         }
     }
 
-    private void keep(int lane, int batch, BatchBody body) {
+    private void prefetch(CheckedBatch checked, int from, int to) {
+Entries entries = checked.batch().entries();
+slots.prefetch(from, to, checked::slot);
+keyNumbers.prefetchKeys(entries, from, to);
+lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keyNumbers.find(SlotTable.words(entries.key(i))), entries.lot(i)));
+}
+
+private void keep(int lane, int batch, BatchBody body) {
         while (entriesByLane.size() <= lane) {
             entriesByLane.add(new ArrayList<>());
         }
