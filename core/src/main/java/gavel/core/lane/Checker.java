@@ -117,9 +117,9 @@ public final class Checker implements FirmLanes {
                 .sum();
     }
 
-    public void tick() {
-        if (behind() > self.host().threshold(Threshold.FAR_BEHIND) && !complete()) {
-            vouchers.ask();
+    @Override public boolean isFarBehind() { return behind() > self.host().threshold(Threshold.FAR_BEHIND) && !complete(); }
+
+public void tick() { if (isFarBehind()) { vouchers.ask();
         }
         advance();
     }

@@ -21,4 +21,7 @@ public interface FirmLanes {
 
     /** Whether this shard's cut is in the log and every lane is complete. */
     boolean complete();
+
+/** Whether many certified entries have yet to become firm here, as after a start or an overload. */
+default boolean isFarBehind() { return false; }
 }

@@ -87,7 +87,8 @@ final class Chunks {
 
     /** Ends the wait of the chunks that were held back for long enough. */
     void releaseDue() {
-        deferral.takeDue(turns.closed()).forEach(this::makeDue);
+        // The entries that are still to be filed link to most of these heads, and filing them needs the cores.
+if (!lanes.isFarBehind()) { deferral.takeDue(turns.closed()).forEach(this::makeDue); }
     }
 
     /** The entries in whole chunks, less the heads that have no combination. */
