@@ -1,5 +1,6 @@
 package gavel.node;
 
+import gavel.core.host.Timer;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -90,6 +91,9 @@ public final class Node implements AutoCloseable {
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
+            core.thrift().exceptWhile(() -> monitor.closesWithin(Timer.WAVES_END.duration()));
+            network.sweeps().useWhile(core.thrift()::isOn);
+            server.sweeps().useWhile(core.thrift()::isOn);
             server.restWhile(validator::receiptsTakeNs);
             this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);

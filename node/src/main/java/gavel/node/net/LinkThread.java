@@ -1,5 +1,7 @@
 package gavel.node.net;
 
+import io.netty.channel.IoHandlerFactory;
+import java.util.function.UnaryOperator;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -16,11 +18,11 @@ final class LinkThread implements Executor {
     private final EventLoop loop;
     private volatile boolean closed;
 
-    LinkThread(String name) {
+    LinkThread(String name, UnaryOperator<IoHandlerFactory> wrap) {
         loop = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory(name, true),
-                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                        wrap.apply(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()))
                 .next();
     }
 

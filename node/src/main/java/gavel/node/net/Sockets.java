@@ -1,5 +1,7 @@
 package gavel.node.net;
 
+import java.time.Duration;
+import java.util.function.UnaryOperator;
 import gavel.client.net.Addresses;
 import gavel.core.host.Peer;
 import gavel.protocol.Roster;
@@ -43,12 +45,16 @@ final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int MAX_STRANGERS = 256;
 
+    /** A little less than a tick gathers for, so that one more sweep falls in that time. */
+    private static final Duration BETWEEN_SWEEPS = Duration.ofNanos(1_600_000);
+
     private final Site site;
     private final BiFunction<Peer, Boolean, Link> links;
+    private final Sweeps sweeps = new Sweeps(BETWEEN_SWEEPS);
     /** It also has each accepted connection until the hello says what that is for. */
-    private final LinkThread prompt = new LinkThread("peers");
+    private final LinkThread prompt = new LinkThread("peers", sweeps::around);
 
-    private final LinkThread bulk = new LinkThread("peers-bulk");
+    private final LinkThread bulk = new LinkThread("peers-bulk", UnaryOperator.identity());
     private final Addresses addresses = new Addresses();
     private final SslContext serverTls;
     private final SslContext clientTls;
@@ -108,6 +114,10 @@ final class Sockets implements AutoCloseable {
 
     Site site() {
         return site;
+    }
+
+    Sweeps sweeps() {
+        return sweeps;
     }
 
     LinkThread acceptor() {
