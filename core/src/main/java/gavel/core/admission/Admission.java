@@ -8,7 +8,6 @@ import gavel.core.lane.Held;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Proposer;
 import gavel.core.lane.Replica;
-import gavel.core.lane.Ticker;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Lookups;
 import gavel.core.receipt.Pace;
@@ -63,7 +62,7 @@ public final class Admission {
     private final Allotment allotment;
     private final Inheritance inheritance;
     private final BooleanSupplier open;
-    private final Ticker ticker;
+    private final Runnable wakeToPropose;
     private final EntryQueue queue;
     private boolean swamped;
 
@@ -79,7 +78,7 @@ public final class Admission {
             Allotment allotment,
             Inheritance inheritance,
             BooleanSupplier open,
-            Ticker ticker) {
+            Runnable wakeToPropose) {
         this.self = self;
         this.auction = auction;
         this.replica = replica;
@@ -92,7 +91,7 @@ public final class Admission {
         this.allotment = allotment;
         this.inheritance = inheritance;
         this.open = open;
-        this.ticker = ticker;
+        this.wakeToPropose = wakeToPropose;
         this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), this::advance);
     }
 
@@ -156,7 +155,7 @@ public final class Admission {
             queue.checkBetweenTicks();
         }
         if (!queue.isEmpty()) {
-            ticker.wake();
+            wakeToPropose.run();
         }
     }
 
@@ -320,6 +319,6 @@ public final class Admission {
                 first.seat(),
                 self.host().monotonicNs(),
                 true));
-        ticker.wake();
+        wakeToPropose.run();
     }
 }

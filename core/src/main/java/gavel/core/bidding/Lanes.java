@@ -208,7 +208,7 @@ public final class Lanes {
                             allotment,
                             inheritance,
                             open,
-                            ticks.ticker()));
+                            ticks::wakeToPropose));
             ticks.proposeIn(owner);
         }
         Optional<Consumer<Answers>> taken =

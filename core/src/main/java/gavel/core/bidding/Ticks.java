@@ -46,6 +46,7 @@ final class Ticks implements Ticker.Steps {
     private Voter.Decision decision = Voter.Decision.NOTHING;
     private @Nullable OwnLane owner;
     private boolean proposes;
+    private boolean awaitsWave;
     private boolean ended;
     private boolean draining;
     private boolean settling;
@@ -129,7 +130,7 @@ final class Ticks implements Ticker.Steps {
             watch.lap(TickStep.SIGN);
         }
         if (owner != null) {
-            proposes = waves.takeTurn(number, decided, owner.admission().waiting());
+            proposes = waves.takeTurn(owner.admission().waiting());
             if (proposes) {
                 owner.admission().checkForTick();
             }
@@ -162,8 +163,14 @@ final class Ticks implements Ticker.Steps {
         decision.votes().forEach(replica.votes()::add);
         decision.acks().ifPresent(acks -> receipts.onAcks(self.validator(), acks));
         boolean heldBack = speaks && owner != null && !proposes;
-        if (batch.isPresent() || heldBack || replica.votes().hasNews()) {
+        if (batch.isPresent()) {
+            waves.proposed();
+        }
+        if (batch.isPresent() || replica.votes().hasNews()) {
             wake();
+        }
+        if (heldBack) {
+            wakeToPropose();
         }
         if (owner != null && speaks) {
             owner.admission().advance();
@@ -198,6 +205,20 @@ final class Ticks implements Ticker.Steps {
         draining = false;
         if (ticker.isIdle() && !ended) {
             inbox.drain();
+        }
+    }
+
+    /** There may be something to propose. */
+    void wakeToPropose() {
+        Duration wait = waves.untilTurn(owner == null ? 0 : owner.admission().waiting());
+        if (wait.isZero()) {
+            wake();
+        } else if (!awaitsWave) {
+            awaitsWave = true;
+            self.host().after(wait, () -> {
+                awaitsWave = false;
+                wakeToPropose();
+            });
         }
     }
 

@@ -1,5 +1,6 @@
 package gavel.core.lane;
 
+import java.time.Duration;
 import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Threshold;
@@ -11,12 +12,11 @@ import java.util.concurrent.TimeUnit;
  * votes and the acks. Only speed depends on it.
  */
 public final class Waves {
-    private static final int TICKS_IN_A_WAVE = 3;
+    private static final long PERIOD_NS = Long.getLong("gavel.waveMs", 80) * 1_000_000;
 
     private final Host host;
     private final long closeNs;
     private long wave = -1;
-    private long proposedNs;
 
     public Waves(Host host, long closeNs) {
         this.host = host;
@@ -24,30 +24,32 @@ public final class Waves {
     }
 
     /**
-     * Whether the tick with this number may propose. Call it once in each.
+     * Whether this tick may propose. Call it once in each.
      *
-     * @param hasOtherNews whether the tick has votes or acks. Without them no further tick need come, so nothing is held back
      * @param waitingEntries a burst goes at once, since it is worth a batch and needs every tick to drain
      */
-    public boolean takeTurn(long number, boolean hasOtherNews, int waitingEntries) {
-        long nowNs = host.monotonicNs();
-        boolean proposes = number / TICKS_IN_A_WAVE != wave
-                || !hasOtherNews
-                || waitingEntries >= host.threshold(Threshold.SLICE)
-                || nowNs - proposedNs >= longestWaitNs()
-                || host.wallNs() >= closeNs - ns(Threshold.WAVES_END_MS);
-        if (proposes) {
-            wave = number / TICKS_IN_A_WAVE;
-            proposedNs = nowNs;
-        } else if (waitingEntries > 0) {
-            host.mark(Mark.AWAITED_A_WAVE);
+    public boolean takeTurn(int waitingEntries) {
+        if (untilTurn(waitingEntries).isPositive()) {
+            if (waitingEntries > 0) {
+                host.mark(Mark.AWAITED_A_WAVE);
+            }
+            return false;
         }
-        return proposes;
+        return true;
     }
 
-    /** Ticks may be slow, and a liar that feeds only this process can keep it ticking on one number. */
-    private long longestWaitNs() {
-        return ns(Threshold.TICK_PATIENCE_MS) + (TICKS_IN_A_WAVE - 1) * ns(Threshold.TICK_SPACING_MS);
+    /** A batch has left, and has used up this wave. */
+    public void proposed() {
+        wave = host.wallNs() / PERIOD_NS;
+    }
+
+    /** Zero if a tick may propose now. */
+    public Duration untilTurn(int waitingEntries) {
+        long wallNs = host.wallNs();
+        boolean waits = wallNs / PERIOD_NS == wave
+                && waitingEntries < host.threshold(Threshold.SLICE)
+                && wallNs < closeNs - ns(Threshold.WAVES_END_MS);
+        return Duration.ofNanos(waits ? PERIOD_NS - wallNs % PERIOD_NS : 0);
     }
 
     private long ns(Threshold ms) {

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Thrift {
     /** A longer time between two ticks is a break. */
-    static final Duration BREAK = Duration.ofMillis(60);
+    static final Duration BREAK = Duration.ofMillis(100);
 
     private static final long STEADY_AFTER_NS = Duration.ofSeconds(1).toNanos();
 
