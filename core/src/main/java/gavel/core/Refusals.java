@@ -15,7 +15,6 @@ import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -178,17 +177,15 @@ final class Refusals {
         return Optional.of(new Grounds(Optional.of(log.ledger().account(account)), unsettled, changes));
     }
 
-    /** Both questions share their packets. If the log brings another auction, whose book nobody asked about, the grounds differ. */
+    /** The log comes first, since it may bring another auction. */
     private void whenCurrent(boolean withBooks, Consumer<Boolean> then) {
-        List<Boolean> answers = new ArrayList<>();
-        Consumer<Boolean> gather = current -> {
-            answers.add(current);
-            if (answers.size() == 2) {
-                then.accept(!answers.contains(false));
+        log.whenCurrent(freshness -> {
+            if (freshness == Freshness.CURRENT && withBooks) {
+                whenCounted(then);
+            } else {
+                then.accept(freshness == Freshness.CURRENT);
             }
-        };
-        log.whenCurrent(freshness -> gather.accept(freshness == Freshness.CURRENT));
-        whenCounted(withBooks ? unsettled().iterator() : Collections.emptyIterator(), gather);
+        });
     }
 
     /** Tells {@code then} whether every entry that has a receipt by now, in any unsettled auction, has been counted. */

@@ -4,7 +4,6 @@ import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
-import gavel.core.host.Timer;
 import gavel.core.message.Message;
 import gavel.core.recovery.Recovery;
 import gavel.crypto.group.Group;
@@ -94,9 +93,6 @@ public final class Node implements AutoCloseable {
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
-            core.thrift().exceptWhile(() -> monitor.closesWithin(Timer.WAVES_END.duration()));
-            network.sweeps().useWhile(core.thrift()::isOn);
-            server.sweeps().useWhile(core.thrift()::isOn);
             server.restWhile(validator::receiptsTakeNs);
             this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
             closers.push(api::close);

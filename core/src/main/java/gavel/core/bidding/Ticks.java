@@ -101,13 +101,10 @@ final class Ticks implements Ticker.Steps {
         ended = true;
     }
 
-    /** Reading ahead shortens the tick a little, but checking signatures twice costs far more than checking them together. */
     @Override
     public void prepare() {
         watch.start();
-        if (waves.areOver()) {
-            inbox.drain();
-        }
+        inbox.drain();
         watch.lap(TickStep.PREPARE);
     }
 
@@ -190,7 +187,7 @@ final class Ticks implements Ticker.Steps {
             wake();
         } else {
             ticker.heard(sender, tick.number());
-            if (!draining && ticker.isIdle() && waves.areOver() && inbox.isHeavy()) {
+            if (!draining && ticker.isIdle() && inbox.isHeavy()) {
                 draining = true;
                 self.host().after(Duration.ZERO, this::drainAhead);
             }

@@ -36,11 +36,6 @@ public interface Host {
     /** Runs {@code action} once, no sooner than {@code delay} and after the events that are already waiting. */
     void after(Duration delay, Runnable action);
 
-    /** The same for routine work, which far from a close may wait some milliseconds for another event to wake the thread. */
-    default void afterAbout(Duration delay, Runnable action) {
-        after(delay, action);
-    }
-
     /**
      * Sends to each peer, which may be this process. It does not wait for the store. A message may be lost, delayed,
      * repeated or reordered, but its sender cannot be forged. Nobody may change a message once it is sent.

@@ -175,7 +175,7 @@ public final class Self {
 
     /** Runs {@code step} once in each {@code period}, for as long as it returns true. */
     public void repeat(Duration period, BooleanSupplier step) {
-        host.afterAbout(period, () -> {
+        host.after(period, () -> {
             if (step.getAsBoolean()) {
                 repeat(period, step);
             }

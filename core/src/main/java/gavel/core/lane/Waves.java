@@ -35,7 +35,7 @@ public final class Waves {
                 || !hasOtherNews
                 || waitingEntries >= host.threshold(Threshold.SLICE)
                 || nowNs - proposedNs >= longestWaitNs()
-                || areOver();
+                || host.wallNs() >= closeNs - ns(Threshold.WAVES_END_MS);
         if (proposes) {
             wave = number / TICKS_IN_A_WAVE;
             proposedNs = nowNs;
@@ -43,11 +43,6 @@ public final class Waves {
             host.mark(Mark.AWAITED_A_WAVE);
         }
         return proposes;
-    }
-
-    /** Whether the close is so near that time matters more than work. */
-    public boolean areOver() {
-        return host.wallNs() >= closeNs - ns(Threshold.WAVES_END_MS);
     }
 
     /** Ticks may be slow, and a liar that feeds only this process can keep it ticking on one number. */

@@ -52,20 +52,10 @@ public sealed interface LaneMessage extends BiddingMessage {
 
     /** Asks for the receiver's tips, which are as high as any batch that it has acked. */
     @Tag(46)
-    record AskTips(Digest auction, long question) implements LaneMessage {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+    record AskTips(Digest auction, long question) implements LaneMessage {}
 
     @Tag(47)
-    record TipsAre(Digest auction, long question, List<Height> heights) implements LaneMessage {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+    record TipsAre(Digest auction, long question, List<Height> heights) implements LaneMessage {}
 
     /**
      * Certificates that the receiver may lack.
@@ -106,10 +96,5 @@ public sealed interface LaneMessage extends BiddingMessage {
      * @param behind whether the sender wants the receiver's word in return
      */
     @Tag(35)
-    record Vouch(Digest auction, List<Height> heights, boolean behind) implements LaneMessage {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+    record Vouch(Digest auction, List<Height> heights, boolean behind) implements LaneMessage {}
 }

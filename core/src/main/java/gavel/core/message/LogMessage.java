@@ -146,12 +146,7 @@ public sealed interface LogMessage extends Message {
 
     /** Asks a process of the first shard how far the log may have come. */
     @Tag(82)
-    record AskHeight(long question) implements LogMessage {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+    record AskHeight(long question) implements LogMessage {}
 
     /**
      * No block above this height had the sender's commit vote when the question reached it.
@@ -159,12 +154,7 @@ public sealed interface LogMessage extends Message {
      * @param withoutQuorum for another shard: the sender could not have a quorum confirm it
      */
     @Tag(83)
-    record Height(long question, long height, boolean withoutQuorum) implements LogMessage {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+    record Height(long question, long height, boolean withoutQuorum) implements LogMessage {}
 
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);

@@ -32,11 +32,6 @@ public sealed interface Message
         return false;
     }
 
-    /** Whether, far from a close, it may wait for the next tick and share its packet. */
-    default boolean rides() {
-        return false;
-    }
-
     /**
      * A sign of life, with the sender's clock.
      *
@@ -48,12 +43,7 @@ public sealed interface Message
      */
     @Tag(1)
     record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond)
-            implements Message {
-        @Override
-        public boolean rides() {
-            return true;
-        }
-    }
+            implements Message {}
 
     /** Asks for an {@link Echo}, to learn how far behind the receiver's bulk link to the sender is. */
     @Tag(170)

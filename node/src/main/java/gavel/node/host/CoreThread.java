@@ -18,19 +18,12 @@ public final class CoreThread implements Executor, AutoCloseable {
     /** How long a busy thread holds sent messages, so that more of them share a packet. An idle one holds none. */
     private static final long HOLD_NS = Duration.ofNanos(500_000).toNanos();
 
-    /** About half a tick, in which the thread nearly always wakes for something else. */
-    private static final long SLACK_NS = Duration.ofMillis(10).toNanos();
-
-    private static final Comparator<Timer> SOONEST =
-            Comparator.comparingLong(Timer::dueNs).thenComparingLong(Timer::sequence);
-
     private record Timer(long dueNs, long sequence, Runnable action) {}
 
     private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> firstEvents = new ConcurrentLinkedQueue<>();
-    private final Queue<Timer> timers = new PriorityQueue<>(SOONEST);
-    private final Queue<Timer> roughTimers = new PriorityQueue<>(SOONEST);
-    private final Thrift thrift = new Thrift();
+    private final Queue<Timer> timers =
+            new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs).thenComparingLong(Timer::sequence));
     /** How many more arrivals will wake the thread. It is 0 or less while the thread is awake. */
     private final AtomicInteger arrivalsToWake = new AtomicInteger();
 
@@ -84,16 +77,13 @@ public final class CoreThread implements Executor, AutoCloseable {
     }
 
     public void after(Duration delay, Runnable action) {
-        set(timers, delay, action);
-    }
-
-    /** The same, but in times of {@link Thrift} it waits a little longer for the thread to wake anyway. */
-    public void afterAbout(Duration delay, Runnable action) {
-        set(roughTimers, delay, action);
-    }
-
-    public Thrift thrift() {
-        return thrift;
+        if (!delay.isPositive()) {
+            execute(action);
+        } else if (Thread.currentThread().equals(thread)) {
+            timers.add(new Timer(nowNs() + delay.toNanos(), timersMade++, action));
+        } else {
+            execute(() -> after(delay, action));
+        }
     }
 
     /** Returns at once. The event that is running now is the last. */
@@ -112,33 +102,14 @@ public final class CoreThread implements Executor, AutoCloseable {
         }
     }
 
-    private void set(Queue<Timer> queue, Duration delay, Runnable action) {
-        if (!delay.isPositive()) {
-            execute(action);
-        } else if (Thread.currentThread().equals(thread)) {
-            queue.add(new Timer(nowNs() + delay.toNanos(), timersMade++, action));
-        } else {
-            execute(() -> set(queue, delay, action));
-        }
-    }
-
-    private static long dueNs(Queue<Timer> queue, long slackNs) {
-        return queue.isEmpty() ? Long.MAX_VALUE : queue.element().dueNs() + slackNs;
-    }
-
-    private void fire(Queue<Timer> queue, long nowNs) {
-        while (dueNs(queue, 0) <= nowNs) {
-            events.add(queue.remove().action());
-        }
-    }
-
     private void run() {
         try {
             long flushedNs = nowNs();
             while (!stopped) {
                 long nowNs = nowNs();
-                fire(timers, nowNs);
-                fire(roughTimers, nowNs);
+                while (!timers.isEmpty() && timers.element().dueNs() <= nowNs) {
+                    events.add(timers.remove().action());
+                }
                 Runnable event = (firstEvents.isEmpty() ? events : firstEvents).poll();
                 if (event == null || nowNs - flushedNs > HOLD_NS) {
                     flush.run();
@@ -159,7 +130,7 @@ public final class CoreThread implements Executor, AutoCloseable {
 
     private void park() {
         long nowNs = nowNs();
-        long wakeNs = Math.min(dueNs(timers, 0), dueNs(roughTimers, thrift.isOn() ? SLACK_NS : 0));
+        long wakeNs = timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNs();
         boolean dozes = dozeArrivals > 1 && nowNs < dozeEndNs;
         arrivalsToWake.set(dozes ? dozeArrivals : 1);
         if (events.isEmpty() && firstEvents.isEmpty() && !stopped) {

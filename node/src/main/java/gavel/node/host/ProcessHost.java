@@ -18,25 +18,14 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The core's world in a real process. */
-public final class ProcessHost implements Host {
+public record ProcessHost(
+        CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter, RandomGenerator random)
+        implements Host {
     /** With the check of its signature and its traffic, a head takes each of a bare quorum 50 µs. */
     private static final int HEADS_PER_CORE_SECOND = 20_000;
 
-    private final CoreThread core;
-    private final Workers pool;
-    private final Network<Message> network;
-    private final Store store;
-    private final Meter meter;
-    private final Riders riders;
-    private final RandomGenerator random = new SecureRandom();
-
     public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
-        this.core = core;
-        this.pool = pool;
-        this.network = network;
-        this.store = store;
-        this.meter = meter;
-        this.riders = new Riders(core, (to, message) -> network.send(to, message, message.bulk()));
+        this(core, pool, network, store, meter, new SecureRandom());
     }
 
     public static long systemWallNs() {
@@ -65,28 +54,8 @@ public final class ProcessHost implements Host {
     }
 
     @Override
-    public void afterAbout(Duration delay, Runnable action) {
-        core.afterAbout(delay, action);
-    }
-
-    @Override
-    public Store store() {
-        return store;
-    }
-
-    @Override
-    public Meter meter() {
-        return meter;
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return random;
-    }
-
-    @Override
     public void send(List<Peer> to, Message message) {
-        riders.send(to, message);
+        network.send(to, message, message.bulk());
         // Every receipt waits for several ticks in a row, so a tick waits for nothing to share its packet.
         if (message instanceof LaneMessage.Tick) {
             network.flush();

@@ -87,9 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** Gives a sign of life if one is due. Returns for how many checks it has listened and heard nothing. */
     int check() {
-        // A connection that has just written will most likely write again, and every frame confirms.
-        boolean owes = unconfirmedBytes > 0 && checksSinceWrite > 0;
-        if (++checksSinceWrite >= CHECKS_BETWEEN_SIGNS || owes || waitingForRoom) {
+        if (++checksSinceWrite >= CHECKS_BETWEEN_SIGNS || unconfirmedBytes > 0 || waitingForRoom) {
             confirm();
         }
         silentChecks = waitingForRoom ? 0 : silentChecks + 1;

@@ -47,7 +47,6 @@ public final class HttpsServer implements AutoCloseable {
     /** However much bids take, clients have this part of the heap. A full shard leaves a little more. */
     private static final int HEAP_PARTS_FOR_CLIENTS = 8;
 
-    private static final Duration BETWEEN_SWEEPS = Duration.ofMillis(6);
     private static final Duration BETWEEN_RESIZES = Duration.ofMillis(250);
     /** An unfinished request holds its headers, and 4 KiB of body that no route has a budget for. */
     private static final int HEAP_BYTES_PER_UNFINISHED = 64 << 10;
@@ -88,8 +87,6 @@ public final class HttpsServer implements AutoCloseable {
     /** For framed connections that are no strangers. Each loop carries some tens of thousands of requests a second. */
     private final EventLoopGroup knownLoops;
 
-    private final Sweeps sweeps = new Sweeps(BETWEEN_SWEEPS);
-
     private volatile Consumer<Incoming> framedRoutes = _ -> {};
 
     public HttpsServer(Site site) {
@@ -103,9 +100,7 @@ public final class HttpsServer implements AutoCloseable {
         this.acceptor = new ConnectionAcceptor(site, bounds, heldBytes, this::framed);
         this.transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
-                Math.ceilDiv(loops, 2),
-                new DefaultThreadFactory("api-bids", true),
-                sweeps.around(transport.ioHandlerFactory()));
+                Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
         // A thread inherits the niceness of the one that starts it.
         knownLoops.forEach(loop -> loop.execute(() -> {}));
         this.vertx = Vertx.builder()
@@ -158,11 +153,6 @@ public final class HttpsServer implements AutoCloseable {
     /** From now on handshakes take {@link Rests} while receipts are slow. {@code receiptsTakeNs} is for any thread. */
     public void restWhile(LongSupplier receiptsTakeNs) {
         acceptor.restWhile(receiptsTakeNs);
-    }
-
-    /** Of the framed connections that are no strangers. */
-    public Sweeps sweeps() {
-        return sweeps;
     }
 
     void resize(Bounds bounds) {

@@ -28,7 +28,7 @@ final class Link {
     /** Waits are counted in checks and not by the clock, so that a pause of this process is not blamed on its peers. */
     static final Duration CHECK_EVERY = Duration.ofMillis(250);
 
-    /** A working peer confirms within two checks, and says that it is there even while it has no room to read. */
+    /** A working peer confirms by its next check, and says that it is there even while it has no room to read. */
     private static final int CHECKS_FOR_AN_ANSWER = 4;
 
     private static final int CHECKS_FOR_ANY_SIGN = 3 * Connection.CHECKS_BETWEEN_SIGNS;

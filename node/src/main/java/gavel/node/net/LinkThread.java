@@ -1,7 +1,6 @@
 package gavel.node.net;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -11,18 +10,17 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /** The thread that reads, decodes and writes for all links of one kind. Once it is closed, it ignores new work. */
 final class LinkThread implements Executor {
     private final EventLoop loop;
     private volatile boolean closed;
 
-    LinkThread(String name, UnaryOperator<IoHandlerFactory> wrap) {
+    LinkThread(String name) {
         loop = new MultiThreadIoEventLoopGroup(
                         1,
                         new DefaultThreadFactory(name, true),
-                        wrap.apply(Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()))
+                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
                 .next();
     }
 

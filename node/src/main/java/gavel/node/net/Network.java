@@ -162,11 +162,6 @@ public final class Network<M> implements AutoCloseable {
         return links.values().stream().mapToLong(Link::queuedBytes).sum();
     }
 
-    /** Of the links that carry no bulk. */
-    public Sweeps sweeps() {
-        return sockets.sweeps();
-    }
-
     public Traffic traffic() {
         return traffic;
     }

@@ -1,7 +1,6 @@
 package gavel.node.net;
 
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -14,7 +13,6 @@ public final class Rests {
     /** For each such time that a receipt takes, the thread rests as long as it has worked. */
     private static final long RECEIPT_NS_PER_REST = Duration.ofMillis(100).toNanos();
 
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int MOST_RESTS = 7;
 
     /** It saves up no more than this, and owes no more, so that one long task does not stop the others for longer still. */
@@ -39,7 +37,7 @@ public final class Rests {
     }
 
     static long threadTimeNs() {
-        return THREADS.getCurrentThreadCpuTime();
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     /** The rest that is due for the work so far. */

@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +34,6 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +42,12 @@ final class Sockets implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
     private static final int MAX_STRANGERS = 256;
 
-    /** A little less than a tick gathers for, so that one more sweep falls in that time. */
-    private static final Duration BETWEEN_SWEEPS = Duration.ofNanos(1_600_000);
-
     private final Site site;
     private final BiFunction<Peer, Boolean, Link> links;
-    private final Sweeps sweeps = new Sweeps(BETWEEN_SWEEPS);
     /** It also has each accepted connection until the hello says what that is for. */
-    private final LinkThread prompt = new LinkThread("peers", sweeps::around);
+    private final LinkThread prompt = new LinkThread("peers");
 
-    private final LinkThread bulk = new LinkThread("peers-bulk", UnaryOperator.identity());
+    private final LinkThread bulk = new LinkThread("peers-bulk");
     private final Addresses addresses = new Addresses();
     private final SslContext serverTls;
     private final SslContext clientTls;
@@ -114,10 +108,6 @@ final class Sockets implements AutoCloseable {
 
     Site site() {
         return site;
-    }
-
-    Sweeps sweeps() {
-        return sweeps;
     }
 
     LinkThread acceptor() {

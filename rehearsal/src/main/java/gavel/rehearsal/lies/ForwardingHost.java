@@ -28,11 +28,6 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
-    public void afterAbout(Duration delay, Runnable action) {
-        host.afterAbout(delay, action);
-    }
-
-    @Override
     public Meter meter() {
         return host.meter();
     }
