@@ -41,14 +41,21 @@ change of key, a revocation and a suspension; archiving on one to four running v
 
 Each fault's script passed on real processes after its fix. Two faults, the shortcut's and the dropped lot's, came from the hour's own fixes. Most need a second machine.
 
+## Mended afterwards
+
+The hour left four faults. Three were in what the trader was told.
+
+| fault | rule now |
+| --- | --- |
+| A bid that met a cancellation with no quorum in reach was called `REFUSED`, though `bid again` then placed it | An entry that a cancellation turns away is unconfirmed until the cancellation has been read |
+| A change from a machine whose clock was set lost to an earlier one, as the promises allow, and the list had no note | The standing bid has a note while the folder's last instruction is beneath it with no date |
+| A bid that was withdrawn twice in an outage stayed `unconfirmed`, with a note that blamed another machine | The first withdrawal still gets its date. The second had taken its place in the queue for dating, and then lapsed because of it |
+
+We did not make a cancellation's refusal count as temporary everywhere, since planning and resending depend on that too. Only the verdict and the list changed.
+
 ## What was left
 
-- A change from a machine whose clock was set may lose to an earlier one, as the promises say. The list then shows the earlier amount with no note.
-- If another machine's book has put a reference on another line, a later new price with no read is dropped, and the book's stands. The command says `unconfirmed`, but the list does not always say that it was dropped.
-- A bid that meets a cancellation with no quorum in reach gets the library's verdict `REFUSED`, though it then waits, and `bid again` places it.
-- Withdrawing a waiting bid twice in an outage leaves it `unconfirmed`, with a note that blames another machine. It is not charged.
-
-Each is a [known issue](../docs/known-issues.md#instructions-in-an-outage) with a test. The last one's test also ends `unconfirmed`, but its note blames an earlier instruction.
-The note about another machine was not reproduced without real processes.
+If another machine's book has put a reference on another line, a later new price with no read is dropped, and the book's stands. The command says `unconfirmed`, but the list does not always say that it was dropped.
+It is a [known issue](../docs/known-issues.md#instructions-in-an-outage) with a test. A fix would seal a price on a line that its sender never saw, with a deposit that nothing has checked against the funds.
 
 An overload, liars and the desk's page were not tried. Faults were still turning up at the end, so the hour does not show that none is left.

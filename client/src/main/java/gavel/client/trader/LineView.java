@@ -250,7 +250,7 @@ final class LineView {
         Optional<Word> ending = above.stream()
                 .filter(later -> !view.counts(word) || (view.counts(later) && later.isProven()))
                 .findFirst();
-        if (view.counts(word) && word.hasFailed()) {
+        if (view.counts(word) && word.hasFailed() && !word.wasCutOff()) {
             return word.excluded ? State.EXCLUDED : State.REFUSED;
         } else if (isUntimed() && ending.equals(firm) && ending.equals(top()) && !isWanted()) {
             return State.UNCONFIRMED;
@@ -279,7 +279,7 @@ final class LineView {
     }
 
     private boolean isPending(Word word) {
-        return view.counts(word) ? !word.isProven() && !word.hasFailed() : view.isOpen();
+        return view.counts(word) ? word.wasCutOff() || (!word.isProven() && !word.hasFailed()) : view.isOpen();
     }
 
     private Optional<String> remark(Word word, State state) {
@@ -289,6 +289,10 @@ final class LineView {
             return Optional.of("the folder has not read the new listing, where it may have been placed again");
         } else if (hasUnsharedChange() && shown().equals(Optional.of(word))) {
             return Optional.of(UNSHARED);
+        } else if ((state == State.ACKNOWLEDGED || state == State.WAITING) && mayOverrideLaterWord(word)) {
+            return Optional.of(
+                    "your instruction for %s was given without the validators' time, and another machine's overrides it though it may be earlier: give yours again if you still mean it"
+                            .formatted(id.lot()));
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
             return Optional.empty();
         } else if (view.isVoid(word)) {
@@ -298,6 +302,16 @@ final class LineView {
                 word.listing.equals(view.present())
                         ? "the listing was cancelled"
                         : "it has not been placed again since the postponement");
+    }
+
+    /** Whether this folder's last instruction says something else, and has no date to show which of the two came first. */
+    private boolean mayOverrideLaterWord(Word bid) {
+        return view.isOpen()
+                && first(word -> !word.origin().equals(Origin.ELSEWHERE))
+                        .filter(own -> !own.saysTheSame(bid) && view.order().compare(own, bid) < 0)
+                        .flatMap(own -> own.origin().unread())
+                        .filter(unread -> unread.dateNs() == 0)
+                        .isPresent();
     }
 
     /** Whether the two words are about one bid, if nothing lies between them. */

@@ -5,7 +5,6 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Scope;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -221,8 +220,7 @@ final class Verdicts {
     /** The retry of a change is judged by its first try, if that counts and the retry was refused, as at the close. */
     private static Word orFirstTry(LineView line, Word word) {
         return line.firm()
-                .filter(firm -> (word.hasFailed() || (word.isWithdrawal() && word.scope() instanceof Scope.Conditional))
-                        && firm.saysTheSame(word))
+                .filter(firm -> (word.hasFailed() || word.isConditionalWithdrawal()) && firm.saysTheSame(word))
                 .filter(firm ->
                         firm.hasOriginOf(word) || line.below(firm).findAny().isPresent())
                 .orElse(word);
@@ -238,6 +236,9 @@ final class Verdicts {
             return isChange && !word.isShared()
                     ? new Judged(Verdict.UNCONFIRMED, KEPT)
                     : new Judged(Verdict.WAITING, WAITS);
+        } else if (word.wasCutOff()) {
+            return new Judged(
+                    Verdict.UNCONFIRMED, "the listing was cancelled, but this is stored and may count in the next");
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()

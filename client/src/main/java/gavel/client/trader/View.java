@@ -235,6 +235,19 @@ final class View {
                         other.isProven() || (other.isOwn() && (!other.hasFailed() || other.hasOriginOf(sweep))));
     }
 
+    /** This folder's last changes that have lapsed, but for withdrawals whose work another of its own has done. */
+    Stream<Word> lapsed() {
+        return present()
+                .lines()
+                .lapsed()
+                .filter(Word::isOwn)
+                .filter(change -> !change.isWithdrawal()
+                        || line(change.id)
+                                .top()
+                                .filter(top -> top.isOwn() && top.isWithdrawal())
+                                .isEmpty());
+    }
+
     /** The lines that have only void words. */
     Stream<LineView> voidLines() {
         return lots().map(this::lot)

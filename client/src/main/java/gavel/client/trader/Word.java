@@ -65,6 +65,10 @@ final class Word {
         return precedence.withdrawal() || isCommit();
     }
 
+    boolean isConditionalWithdrawal() {
+        return isWithdrawal() && scope() instanceof Scope.Conditional;
+    }
+
     boolean isCommit() {
         return entry.isCommit(0);
     }
@@ -146,6 +150,11 @@ final class Word {
         return hasFailed()
                 && against.filter(reason -> reason.isFinal() && reason != Reason.CANCELLED)
                         .isPresent();
+    }
+
+    /** Whether its listing's cancellation turned it away. It may still count in the next listing. */
+    boolean wasCutOff() {
+        return !isProven() && against.equals(Optional.of(Reason.CANCELLED));
     }
 
     Optional<Rank> rank() {

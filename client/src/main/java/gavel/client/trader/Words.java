@@ -192,9 +192,13 @@ final class Words {
         return unproven;
     }
 
-    /** Those that lack their date, unless this folder has sealed a higher one on their line. */
+    /**
+     * Those that lack their date, unless this folder has sealed a higher one on their line. A conditional withdrawal stays beneath
+     * its repeat, which lapses if the first is taken.
+     */
     Collection<Word> untimed() {
         untimed.removeIf(word -> lines.withLapsed(word.id).stream()
+                .filter(other -> !(word.isConditionalWithdrawal() && other.isConditionalWithdrawal()))
                 .anyMatch(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence)));
         return untimed;
     }

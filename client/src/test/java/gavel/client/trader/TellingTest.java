@@ -14,7 +14,6 @@ import gavel.protocol.api.Reason;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The trader is told what became of an instruction that it gave while no quorum could be read. */
 class TellingTest {
@@ -23,9 +22,6 @@ class TellingTest {
     private final Machine other = auction.machine();
 
     @Test
-    @ExpectedToFail(
-            value = "the refusal passes for final until a read shows the cancellation",
-            withExceptions = AssertionError.class)
     void aBidThatMeetsAnUnreadCancellationIsNotCalledRefused() {
         main.list();
         Setting setting = main.setting(Way.OUTAGE);
@@ -38,12 +34,10 @@ class TellingTest {
                 setting.view().auction(), List.of(known), setting.view().key(), main.keys);
         Verdicts told = new Verdicts(planned, sent, after, Optional.of("no quorum"), Optional.empty());
         assertThat(verdicts(told.rows())).singleElement().isIn(Verdict.WAITING, Verdict.UNCONFIRMED);
+        assertThat(after.bids()).extracting(OwnBid::state).containsExactly(OwnBid.State.UNCONFIRMED);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the list shows no change that ranks below the standing amount",
-            withExceptions = AssertionError.class)
     void aChangeThatLosesAfterItsClockWasSetStaysInTheList() {
         main.send(place(wish("north", 100, "a")));
         other.send(replace("a", 190));
@@ -60,9 +54,6 @@ class TellingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the bid stays unconfirmed after a quorum has been read",
-            withExceptions = AssertionError.class)
     void aWaitingBidThatIsWithdrawnTwiceWithNoReadIsListedAsWithdrawn() {
         main.send(place(wish("north", 100, "a")));
         auction.postpone();
@@ -71,6 +62,29 @@ class TellingTest {
         main.send(Way.OUTAGE, withdraw("a"));
         main.resend();
         assertThat(main.list()).containsExactly("north 100 withdrawn");
+        assertThat(main.bids().getFirst().remark()).isEmpty();
+        assertThat(main.setting(Way.CONFIRMED).view().lapsed()).isEmpty();
+    }
+
+    @Test
+    void aRepeatedWithdrawalThatIsDatedLateSparesALaterBid() {
+        main.send(place(wish("north", 100, "a")));
+        main.send(Way.NEVER_READ, withdraw("a"));
+        main.send(Way.OUTAGE, withdraw("a"));
+        other.send(place(wish("north", 70, "a")));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 70");
+    }
+
+    @Test
+    void theNoteOnAnUndatedChangeEndsOnceItIsGivenAgain() {
+        main.send(place(wish("north", 100, "a")));
+        other.send(replace("a", 190));
+        main.restarted = true;
+        main.send(Way.OUTAGE, replace("a", 50));
+        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
+        main.send(replace("a", 50));
+        other.send(replace("a", 70));
         assertThat(main.bids().getFirst().remark()).isEmpty();
     }
 }
