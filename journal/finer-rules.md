@@ -85,7 +85,7 @@ log sends nothing, and relies on the shard's heartbeats.
 A validator wishes for the next view whose leader it hears, and q wishes move the view. It wishes in three cases:
 
 - The leader has gone silent. Any number of dead leaders in a row cost one change.
-- A command or a lock has waited [too long](../docs/limits.md#the-control-log). The wait doubles only after many views with no commit, and
+- A command or a lock has waited [too long](../docs/limits.md#timers). The wait doubles only after many views with no commit, and
   halves again with each quick one.
 - A returning validator leads, or is needed for a quorum.
 

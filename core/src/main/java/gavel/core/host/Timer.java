@@ -9,8 +9,8 @@ import java.time.Duration;
 /**
  * Every wait and period of the core. They are tuned for validators 20 ms apart, which then tick about every 17 ms.
  *
- * <p>{@code TimerTest} states how they must relate, so run it after changing one. It also makes the tables in
- * docs/limits.md from the headings and comments here, so write those for a reader of the manual.
+ * <p>{@code TimerTest} states how they must relate, so run it after changing one. It also copies those that
+ * users can observe to docs/limits.md, with their comments.
  */
 public enum Timer {
 
@@ -93,7 +93,7 @@ public enum Timer {
     STALL_IF_SLOW(ofSeconds(1)),
     /** A client's longest wait during bidding, before it is answered {@code Pending}. */
     RECEIPT_WAIT(ofSeconds(5)),
-    /** The same from the seal, for the cut and the acks that follow it. */
+    /** The same after the close, when its answer needs the cut. */
     CUT_WAIT(ofSeconds(8)),
     /** Between looks at the questions that wait for the cut, or for the book. */
     LOOKUP_LOOK(ofMillis(20)),
@@ -129,7 +129,7 @@ public enum Timer {
 
     /** Between heartbeats. At rest it is four times as long. */
     HEARTBEAT(ofMillis(250)),
-    /** The silence after which a peer is passed over. At rest it is four times as long. */
+    /** The silence after which a peer is passed over. Far from any close it is four times as long. */
     SILENCE(ofMillis(800)),
     /** A process rests while no close is this near and no peer is recovering. */
     REST_UNTIL_CLOSE(ofMinutes(10)),

@@ -33,9 +33,12 @@ import static gavel.core.host.Timer.OPENING_ROUND;
 import static gavel.core.host.Timer.PAUSE;
 import static gavel.core.host.Timer.PROBE_LATE;
 import static gavel.core.host.Timer.PROBE_PERIOD;
+import static gavel.core.host.Timer.READ_WAIT;
+import static gavel.core.host.Timer.READ_WITHOUT_QUORUM;
 import static gavel.core.host.Timer.RECEIPT_LOOK;
 import static gavel.core.host.Timer.RECEIPT_WAIT;
 import static gavel.core.host.Timer.REFILL_LINGER;
+import static gavel.core.host.Timer.RETRY_HINT;
 import static gavel.core.host.Timer.SECOND_NOTICE;
 import static gavel.core.host.Timer.SILENCE;
 import static gavel.core.host.Timer.STALL;
@@ -71,6 +74,14 @@ class TimerTest {
     private static final Path MANUAL = Path.of("../docs/limits.md");
     private static final String BEGIN = "<!-- Made from Timer.java by TimerTest, with -Dgavel.rewrite=true. -->\n";
     private static final String END = "<!-- The end of what is made. -->";
+    private static final List<Timer> SEEN_BY_USERS = List.of(
+            RETRY_HINT,
+            RECEIPT_WAIT,
+            CUT_WAIT,
+            SILENCE,
+            LEADER_WAIT,
+            READ_WITHOUT_QUORUM,
+            READ_WAIT);
 
     /** The network that the timers are tuned for, and what a tick's sync and work take there. */
     private static final int ONE_WAY_MS = 10;
@@ -199,7 +210,7 @@ class TimerTest {
     @Test
     void theManualHasThisTable() throws IOException {
         String manual = Files.readString(MANUAL);
-        String wanted = manual.substring(0, manual.indexOf(BEGIN)) + BEGIN + tables() + "\n"
+        String wanted = manual.substring(0, manual.indexOf(BEGIN)) + BEGIN + table() + "\n"
                 + manual.substring(manual.indexOf(END));
         if (Boolean.getBoolean("gavel.rewrite")) {
             Files.writeString(MANUAL, wanted);
@@ -209,24 +220,21 @@ class TimerTest {
                 .isEqualTo(wanted);
     }
 
-    private static String tables() throws IOException {
+    private static String table() throws IOException {
         String source = Files.readString(TABLE);
-        Matcher part = Pattern.compile("// (?<heading>.*)|/\\*\\*(?<reason>[^/]*)\\*/\\s*(?<name>[A-Z_]+)\\(")
+        Matcher part = Pattern.compile("/\\*\\*(?<reason>[^/]*)\\*/\\s*(?<name>[A-Z_]+)\\(")
                 .matcher(source.substring(source.indexOf("public enum")));
-        StringBuilder text = new StringBuilder();
+        StringBuilder text = new StringBuilder("\n| timer | value | meaning |\n| --- | --- | --- |\n");
         List<Timer> listed = new ArrayList<>();
         while (part.find()) {
-            if (part.group("heading") != null) {
-                text.append("\n### %s\n\n| timer | value | meaning |\n| --- | --- | --- |\n"
-                        .replace("%s", part.group("heading")));
-            } else {
-                Timer timer = Timer.valueOf(part.group("name"));
+            Timer timer = Timer.valueOf(part.group("name"));
+            listed.add(timer);
+            if (SEEN_BY_USERS.contains(timer)) {
                 String reason = part.group("reason")
                         .replaceAll("[\\s*]+", " ")
                         .replaceAll("\\{@code (\\w+)}", "`$1`")
                         .strip();
                 text.append("| `" + timer + "` | " + inWords(timer.ms()) + " | " + reason + " |\n");
-                listed.add(timer);
             }
         }
         assertThat(listed).as("the timers that have a comment").containsExactly(Timer.values());
