@@ -74,14 +74,8 @@ class TimerTest {
     private static final Path MANUAL = Path.of("../docs/limits.md");
     private static final String BEGIN = "<!-- Made from Timer.java by TimerTest, with -Dgavel.rewrite=true. -->\n";
     private static final String END = "<!-- The end of what is made. -->";
-    private static final List<Timer> SEEN_BY_USERS = List.of(
-            RETRY_HINT,
-            RECEIPT_WAIT,
-            CUT_WAIT,
-            SILENCE,
-            LEADER_WAIT,
-            READ_WITHOUT_QUORUM,
-            READ_WAIT);
+    private static final List<Timer> SEEN_BY_USERS =
+            List.of(RETRY_HINT, RECEIPT_WAIT, CUT_WAIT, SILENCE, LEADER_WAIT, READ_WITHOUT_QUORUM, READ_WAIT);
 
     /** The network that the timers are tuned for, and what a tick's sync and work take there. */
     private static final int ONE_WAY_MS = 10;
