@@ -53,9 +53,20 @@ The hour left four faults. Three were in what the trader was told.
 
 We did not make a cancellation's refusal count as temporary everywhere, since planning and resending depend on that too. Only the verdict and the list changed.
 
-## What was left
+## A new price whose bid had moved
 
-If another machine's book has put a reference on another line, a later new price with no read is dropped, and the book's stands. The command says `unconfirmed`, but the list does not always say that it was dropped.
-It is a [known issue](../docs/known-issues.md#instructions-in-an-outage) with a test. A fix would seal a price on a line that its sender never saw, with a deposit that nothing has checked against the funds.
+The fourth cost money. If another machine's book had put a reference on another line, a later new price with no read was dropped, and the book's stood.
+The cause was that a withdrawal remembered which bid it meant, and a new price only which line. It also dropped a new price for a bid that proved to double another machine's.
+
+| option | result |
+| --- | --- |
+| Only say in the list that the change lapsed | The trader still pays the old price unless it looks |
+| Let the tally follow a mark across lines | Not built. It needs no read, but changes the rules in the tally, the audit and two clients |
+| Let dating follow the bid, as it did for withdrawals | Chosen. The command's own second search for a withdrawal's bid then went |
+
+We had feared the deposit. The new entry takes the found bid's if that is lower and covers the price, and otherwise the one that the command checked, as a change on its own line does.
+A bid with no reference is followed only to its lot's sole bid, from a book or with the same words. In any other case the list says that the change does not count.
+
+## What was not tried
 
 An overload, liars and the desk's page were not tried. Faults were still turning up at the end, so the hour does not show that none is left.

@@ -233,7 +233,7 @@ public final class Bids {
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
         List<String> notes = new ArrayList<>(trader.stores.flush());
-        notes.addAll(auction.look(view -> view.lapsed()
+        notes.addAll(auction.look(view -> Dating.lapsed(view)
                 .map(change ->
                         "your change on %s does not count, since another machine had ended that bid or put a new one in its place"
                                 .formatted(change.id.lot()))

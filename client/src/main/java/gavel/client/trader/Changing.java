@@ -121,10 +121,23 @@ final class Changing {
             Optional<Ask> amount = Optional.of(ask);
             // A bid that has yet to be compared with the lot's other lines still has to be at its new amount.
             int twins = old.origin().unread().map(Origin.Unread::twins).orElse(0);
-            planner.say(line, amount, deposit, old.mark, reference, Reach.ITS_BID, twins);
+            boolean follows =
+                    !planner.setting.timing().read() && name.line().isEmpty() && isOnlyOneWith(reference, old);
+            planner.say(
+                    line, amount, deposit, old.mark, reference, follows ? Reach.ITS_REFERENCE : Reach.ITS_BID, twins);
             Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;
             return Optional.of(Planner.step(action, line, reference, amount, deposit, slips));
         });
+    }
+
+    /** Whether the reference, or else the lot, is enough to find the bid. */
+    private boolean isOnlyOneWith(String reference, Word bid) {
+        return reference.isEmpty()
+                ? bid.mark == Entries.NO_MARK
+                        && view.wordsOn(bid.id.lot()).filter(view::isWanted).allMatch(bid::equals)
+                : view.named(bid.id.lot(), reference).stream()
+                        .filter(view::isWanted)
+                        .allMatch(bid::equals);
     }
 
     private Step changedSincePreview(Repricing row, LineView line) {

@@ -37,7 +37,7 @@ final class Command {
         /** Its words as they were last sealed, but for those that cannot go yet. */
         List<Word> toSend() {
             return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
-                    .map(word -> view.line(word.id).lastSealOf(word))
+                    .flatMap(word -> Dating.sealsOf(view, word).stream())
                     .filter(word -> view.counts(word) && !word.isHeldBack())
                     .toList());
         }
@@ -86,14 +86,11 @@ final class Command {
             dateOnceRead(stored, read.answer());
         }
         Outcome outcome = deliver(stored);
-        Outcome renewed = needsRenewal(stored, request, outcome)
+        return needsRenewal(stored, request, outcome)
                 ? giveAgain(stored.auction(), Renewal.pinned(request, outcome))
                         .map(second -> Renewal.merged(request, outcome, second))
                         .orElse(outcome)
                 : outcome;
-        return reading.shortfall().isPresent() && request instanceof Request.Withdraw(List<BidName> names)
-                ? Renewal.withStrays(stored.auction().present(), names, renewed, again -> giveAgain(addressed, again))
-                : renewed;
     }
 
     /** Sends the folder's own last words that have no receipt or no date. It reads first only if it has to. */

@@ -1,10 +1,12 @@
 package gavel.client.trader;
 
+import gavel.client.trader.Origin.Reach;
 import gavel.client.trader.Origin.Unread;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,13 +53,17 @@ final class Dating {
                                                         reaches(line, earlier, unseen) && isAfter(earlier, unseen))));
     }
 
+    /** The highest revision beneath it that its sender can have seen. */
+    private static long seen(Word word) {
+        return word.scope() instanceof Scope.Conditional(long revision, boolean _) ? revision : Long.MAX_VALUE;
+    }
+
     /** What its sender had not seen, highest first. */
     private static Stream<Word> unseen(LineView line, Word word) {
-        long seen = word.scope() instanceof Scope.Conditional(long revision, boolean _) ? revision : Long.MAX_VALUE;
         return Stream.concat(
                 line.above(word),
                 line.below(word)
-                        .takeWhile(other -> other.precedence.revision() > seen)
+                        .takeWhile(other -> other.precedence.revision() > seen(word))
                         .filter(other -> !other.wasSeenWhenSealed()));
     }
 
@@ -81,39 +87,89 @@ final class Dating {
                 || strays(view, word, dateNs).findAny().isPresent();
     }
 
-    /** What is to be sealed for the word now. */
-    List<Draft> follow(Word word) {
-        return timing.read() && word.isUntimed()
-                ? Stream.concat(inPlaceOf(word).stream(), onOtherLines(word)).toList()
+    /** This folder's last changes that came to nothing, since another machine had ended their bid. */
+    static Stream<Word> lapsed(View view) {
+        Stream<Word> buried = view.present().untimed().stream()
+                .filter(word -> !word.isWithdrawal() && !word.reaches(Reach.NOTHING) && !view.isVoid(word))
+                .filter(word -> view.line(word.id).above(word).anyMatch(other -> isAfter(word, other)))
+                .filter(word -> view.isOpen() && !isDue(view, word));
+        return Stream.concat(view.lapsed(), buried)
+                .filter(word -> followers(view, word).isEmpty());
+    }
+
+    /** The entries that do the word's work by now. Those that have followed its bid come first. */
+    static List<Word> sealsOf(View view, Word word) {
+        return Stream.concat(
+                        followers(view, word).stream(),
+                        Stream.of(view.line(word.id).lastSealOf(word)))
+                .distinct()
+                .toList();
+    }
+
+    /** What has been sealed for the word over its {@link #strays}. */
+    private static List<Word> followers(View view, Word word) {
+        return word.reaches(Reach.ITS_REFERENCE)
+                ? view.named(word.id.lot(), word.reference).stream()
+                        .filter(other ->
+                                other.hasOriginOf(word) && !other.isUntimed() && other.amount.equals(word.amount))
+                        .sorted(Comparator.comparing(other -> other.id.equals(word.id)))
+                        .toList()
                 : List.of();
     }
 
-    private Stream<Draft> onOtherLines(Word word) {
+    /** What is to be sealed for the word now. */
+    List<Draft> follow(Word word) {
+        if (!timing.read() || !word.isUntimed()) {
+            return List.of();
+        }
+        Optional<Draft> inPlace = inPlaceOf(word);
         long dateNs = dateNs(word);
-        return strays(view, word, dateNs)
+        Stream<Draft> elsewhere = strays(view, word, dateNs)
+                .filter(_ -> inPlace.flatMap(Draft::amount).isEmpty())
                 .map(bid -> new Draft(
                         bid.id,
-                        Revision.at(dateNs),
+                        Planner.above(Stream.of(word).filter(_ -> bid.id.equals(word.id)), Revision.at(dateNs)),
                         bid.mark,
-                        Optional.empty(),
-                        Money.ZERO,
+                        word.amount,
+                        deposit(word, bid),
                         word.reference,
                         word.origin().dated(),
                         Scope.LINE));
+        return Stream.concat(inPlace.stream(), elsewhere).toList();
     }
 
-    /** A withdrawal by reference had to guess its line. These are other machines' earlier bids with that reference on other lines. */
+    /**
+     * A change goes to the line where its folder last saw the bid. These are the earlier bids that it was meant for, and does not
+     * reach from there. A new price has one at most.
+     */
     private static Stream<Word> strays(View view, Word word, long dateNs) {
-        if (dateNs == 0
-                || word.origin().unread().orElseThrow().reach() != Origin.Reach.ITS_REFERENCE
-                || !view.takesChanges()
-                || view.isVoid(word)) {
+        if (dateNs == 0 || !word.reaches(Reach.ITS_REFERENCE) || !view.takesChanges() || view.isVoid(word)) {
             return Stream.empty();
         }
-        long date = Revision.at(dateNs).value();
-        return view.marks(word.id.lot(), word.reference).stream()
-                .flatMap(mark -> view.wanted(word.id.lot(), mark).stream())
-                .filter(bid -> !bid.id.equals(word.id) && !bid.isOwn() && bid.precedence.revision() < date);
+        boolean isOpen = isOpen(view, word);
+        List<Word> bids = view.named(word.id.lot(), word.reference).stream()
+                .filter(bid -> view.isWanted(bid) && !(isOpen && bid.id.equals(word.id)))
+                .toList();
+        if (!word.isWithdrawal() && (bids.size() > 1 || word.wasRefusedForItself())) {
+            return Stream.empty();
+        }
+        return bids.stream()
+                .filter(bid -> !bid.wasSeenWhenSealed()
+                        && bid.precedence.revision() < Revision.at(dateNs).value())
+                .filter(bid -> word.mark != Entries.NO_MARK || succeeds(view, bid, word));
+    }
+
+    /** With no reference to go by, it must be its lot's only other bid, and come from a book or have had the changed bid's words. */
+    private static boolean succeeds(View view, Word bid, Word change) {
+        Set<Ask> earlier =
+                view.line(change.id).own().flatMap(word -> word.amount.stream()).collect(Collectors.toSet());
+        return !bid.id.equals(change.id)
+                && view.on(bid.id.lot()).stream()
+                        .filter(LineView::isWanted)
+                        .allMatch(line -> line.id().equals(bid.id) || line.id().equals(change.id))
+                && view.line(bid.id).ofPresentBid().stream()
+                        .anyMatch(word -> word.isInSet()
+                                || word.amount.filter(earlier::contains).isPresent());
     }
 
     /** It is 0 if unknown. The request itself counts back from its read, and so needs no earlier one. */
@@ -163,12 +219,11 @@ final class Dating {
         Map<Said, Long> census = lots.computeIfAbsent(word.id.lot(), this::census);
         LineView line = view.line(word.id);
         Word placed = line.ofBidUpTo(word).getLast();
-        Set<Long> marks = view.marks(word.id.lot(), word.reference);
         boolean sharesReference = word.mark != Entries.NO_MARK
-                && marks.stream()
-                        .flatMap(mark -> view.wanted(word.id.lot(), mark).stream())
+                && view.named(word.id.lot(), word.reference).stream()
+                        .filter(view::isWanted)
                         .anyMatch(other -> !other.id.equals(word.id) && !other.amount.equals(word.amount));
-        long lines = marks.stream()
+        long lines = view.marks(word.id.lot(), word.reference).stream()
                 .mapToLong(mark -> census.getOrDefault(new Said(placed.amount, mark), 0L))
                 .sum();
         return line.ofBidUpTo(word).stream().allMatch(Word::isOwn) && (sharesReference || lines > twins);
@@ -182,15 +237,18 @@ final class Dating {
     }
 
     private Draft again(Word word, Revision revision, Origin origin, Scope scope) {
-        return new Draft(word.id, revision, word.mark, word.amount, deposit(word), word.reference, origin, scope);
+        Money deposit =
+                deposit(word, unseen(view.line(word.id), word).findFirst().orElse(word));
+        return new Draft(word.id, revision, word.mark, word.amount, deposit, word.reference, origin, scope);
     }
 
     /** A change that kept its bid's deposit follows an unseen lowering of that, since what this freed may be spent. */
-    private Money deposit(Word word) {
+    private Money deposit(Word word, Word overridden) {
         LineView line = view.line(word.id);
-        Money present = unseen(line, word).findFirst().orElse(word).deposit;
-        boolean kept = line.below(word)
-                .filter(other -> unseen(line, word).noneMatch(other::equals))
+        Money present = overridden.deposit;
+        boolean kept = line.own()
+                .filter(other -> view.order().compare(other, word) < 0)
+                .filter(other -> other.wasSeenWhenSealed() || other.precedence.revision() <= seen(word))
                 .limit(1)
                 .anyMatch(seen -> seen.deposit.equals(word.deposit));
         boolean covers = word.amount

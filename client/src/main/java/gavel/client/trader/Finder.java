@@ -13,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the lines that a trader's names mean. */
@@ -29,7 +28,6 @@ final class Finder {
     private final View view;
 
     // Each index is made when it is first needed, so that many names take linear time, and one name little.
-    private final Map<String, Map<Long, List<Word>>> byMark = new HashMap<>();
     private final Map<String, NavigableMap<String, Word>> bySlot = new HashMap<>();
     private final Map<LineId, Set<Word>> ofPresentBid = new HashMap<>();
 
@@ -108,7 +106,7 @@ final class Finder {
             String which = name.which();
             parts.add(Stream.of(
                             withSlot(lot, which).stream(),
-                            lot.isEmpty() || lot.equals(which) ? on(which) : Stream.<Word>empty(),
+                            lot.isEmpty() || lot.equals(which) ? view.wordsOn(which) : Stream.<Word>empty(),
                             withReference(lot, which).stream())
                     .flatMap(words -> words)
                     .toList());
@@ -119,7 +117,7 @@ final class Finder {
         if (!name.reference().isEmpty() && parts.isEmpty()) {
             parts.add(withReference(lot, name.reference()));
         }
-        Stream<Word> words = parts.isEmpty() ? on(lot) : parts.getFirst().stream();
+        Stream<Word> words = parts.isEmpty() ? view.wordsOn(lot) : parts.getFirst().stream();
         return words.filter(word -> name.line().isEmpty() || word.id.line().equals(Line.parse(name.line())))
                 .filter(word -> name.reference().isEmpty() || has(word, name.reference()))
                 .toList();
@@ -137,14 +135,6 @@ final class Finder {
                     .flatMap(any -> withReference(any, reference).stream())
                     .toList();
         }
-        Map<Long, List<Word>> marked =
-                byMark.computeIfAbsent(lot, _ -> on(lot).collect(Collectors.groupingBy(word -> word.mark)));
-        return view.marks(lot, reference).stream()
-                .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
-                .toList();
-    }
-
-    private Stream<Word> on(String lot) {
-        return Stream.concat(view.on(lot).stream(), view.voidOn(lot).stream()).flatMap(LineView::own);
+        return view.named(lot, reference);
     }
 }

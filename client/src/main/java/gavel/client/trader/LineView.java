@@ -78,7 +78,10 @@ final class LineView {
     /** What {@link Dating} has put in the word's place, or else the word. */
     Word lastSealOf(Word word) {
         return word.isUntimed()
-                ? above(word).filter(word::hasOriginOf).findFirst().orElse(word)
+                ? above(word)
+                        .filter(other -> word.hasOriginOf(other) && word.mark == other.mark)
+                        .findFirst()
+                        .orElse(word)
                 : word;
     }
 

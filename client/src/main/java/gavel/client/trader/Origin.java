@@ -23,7 +23,7 @@ public record Origin(Moment given, Optional<Unread> unread) {
         ITS_LINE,
         /** One that names only a lot also sweeps its other lines. */
         ITS_LOT,
-        /** As {@link #ITS_BID}, and also a bid with its reference on another line of its lot. */
+        /** As {@link #ITS_BID}, and also the bid that has taken its place on its lot: see {@link Dating#strays}. */
         ITS_REFERENCE
     }
 

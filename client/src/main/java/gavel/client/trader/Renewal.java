@@ -3,13 +3,10 @@ package gavel.client.trader;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,52 +53,6 @@ final class Renewal {
                 .distinct()
                 .toList();
         return new Caveats(caveats.doubt(), caveats.excess(), alerts, caveats.notes());
-    }
-
-    /**
-     * A withdrawal without a read had to guess its bid's line. This gives it again for each name that a read has since found on
-     * another line.
-     *
-     * @param again withdraws them, and is empty if it could send nothing
-     */
-    static Outcome withStrays(
-            OwnAuction auction, List<BidName> names, Outcome first, Function<Request, Optional<Outcome>> again) {
-        List<Outcome.Row> rows = new ArrayList<>(first.rows());
-        List<Integer> strays = auction.look(view -> {
-            Finder finder = new Finder(view);
-            return IntStream.range(0, rows.size())
-                    .filter(i -> isElsewhere(finder, names.get(i), rows.get(i)))
-                    .boxed()
-                    .toList();
-        });
-        if (strays.isEmpty()) {
-            return first;
-        }
-        Optional<Outcome> second =
-                again.apply(new Request.Withdraw(strays.stream().map(names::get).toList()));
-        for (int i = 0; i < strays.size(); i++) {
-            Step guessed = rows.get(strays.get(i)).step();
-            rows.set(
-                    strays.get(i),
-                    second.isPresent()
-                            ? second.get().rows().get(i)
-                            : new Outcome.Row(
-                                    guessed,
-                                    Verdict.UNCONFIRMED,
-                                    Optional.empty(),
-                                    Optional.of("a bid with that reference stands on another line")));
-        }
-        return new Outcome(
-                first.auction(), rows, second.map(it -> caveats(first, it)).orElse(first.caveats()));
-    }
-
-    private static boolean isElsewhere(Finder finder, BidName name, Outcome.Row row) {
-        return row.verdict() != Verdict.UNCONFIRMED
-                && !name.isOnlyLot()
-                && !name.which().equals(row.step().lot())
-                && finder.find(name, Set.of()).lines().stream()
-                        .anyMatch(line ->
-                                line.possibleBid().isPresent() && !line.id().equals(Verdicts.line(row.step())));
     }
 
     private static Outcome.Row merged(Outcome.Row first, Outcome.Row second) {

@@ -5,6 +5,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,12 @@ final class Verdicts {
     private final View view;
     private final Optional<String> doubt;
     private final Optional<String> strays;
+
+    /** By the line that the plan gave each. One that has followed its bid is on another. */
     private final Map<LineId, Word> words = new HashMap<>();
+
+    /** The rest, where a word has taken several entries. */
+    private final List<Word> further = new ArrayList<>();
 
     /** The lines of new bids that {@link Dating} has taken back. */
     private final Set<LineId> doubled = new HashSet<>();
@@ -54,10 +60,15 @@ final class Verdicts {
         this.doubt = doubt;
         this.strays = strays;
 
-        this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toSet());
+        this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toCollection(HashSet::new));
         Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> {
-            Word last = view.line(word.id).lastSealOf(word);
+            List<Word> seals = Dating.sealsOf(view, word);
+            Word last = seals.getFirst();
             words.put(word.id, last);
+            seals.stream().skip(1).filter(seal -> !seal.isUntimed()).forEach(further::add);
+            if (!last.id.equals(word.id)) {
+                shown.add(last.id);
+            }
             if (last.isWithdrawal() && !word.isWithdrawal()) {
                 doubled.add(word.id);
             }
@@ -70,8 +81,8 @@ final class Verdicts {
 
     /** For what the plan sent beside its steps, such as the copies of withdrawals. */
     Optional<String> unconfirmedBeside() {
-        long open = words.values().stream()
-                .filter(word -> !shown.contains(word.id) && view.counts(word) && !word.isProven() && !word.hasFailed())
+        long open = Stream.concat(words.values().stream().filter(word -> !shown.contains(word.id)), further.stream())
+                .filter(word -> view.counts(word) && !word.isProven() && !word.hasFailed())
                 .count();
         return Optional.of("earlier instructions were sent again, and %d of them have no receipt yet".formatted(open))
                 .filter(_ -> open > 0);
@@ -123,7 +134,8 @@ final class Verdicts {
     private List<String> undone() {
         return planned.steps().stream()
                 .flatMap(step -> Optional.ofNullable(words.get(line(step)))
-                        .filter(word -> planned.said().contains(word.id))
+                        .filter(word ->
+                                word.id.equals(line(step)) && planned.said().contains(word.id))
                         .flatMap(word -> undone(step, word))
                         .map(what -> "the instruction for %s overrides another machine's %s, which it had not seen"
                                 .formatted(step.lot(), what))
@@ -175,7 +187,8 @@ final class Verdicts {
     }
 
     private Outcome.Row row(Step step) {
-        LineView line = view.line(line(step));
+        Optional<Word> own = Optional.ofNullable(words.get(line(step)));
+        LineView line = view.line(own.map(it -> it.id).orElseGet(() -> line(step)));
         if (step.action() == Action.LEAVE_OUT) {
             // Another bid may have a void one's line by now.
             boolean isVoid = step.latest().isPresent()
@@ -184,8 +197,7 @@ final class Verdicts {
             return new Outcome.Row(
                     step, Verdict.LEFT_OUT, isVoid ? step.from() : line.bid().or(step::from), step.whyLeftOut());
         }
-        Optional<Word> word = Optional.ofNullable(words.get(line.id()))
-                .or(() -> line.top().filter(sweep -> sweep.equals(words.get(sweep.id))))
+        Optional<Word> word = own.or(() -> line.top().filter(sweep -> sweep.equals(words.get(sweep.id))))
                 .map(it -> orFirstTry(line, it));
         Judged judged = word.map(it -> judge(line, it))
                 .orElseGet(() -> step.action() == Action.PASS_OVER

@@ -54,7 +54,7 @@ final class View {
     private final List<Secrets> secrets = new ArrayList<>();
     private final Map<String, Lot> lots = new ConcurrentHashMap<>();
     private final Map<String, Names> names = new ConcurrentHashMap<>();
-    private final Map<String, Map<Long, List<Word>>> wanted = new ConcurrentHashMap<>();
+    private final Map<String, Map<Long, List<Word>>> byMark = new ConcurrentHashMap<>();
     private final Map<String, Optional<Word>> floors = new ConcurrentHashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
@@ -282,15 +282,23 @@ final class View {
         return lot(lot).lines().values();
     }
 
-    /** The bids with this mark that are their lines' last words. */
-    List<Word> wanted(String lot, long mark) {
-        return wanted.computeIfAbsent(
-                        lot,
-                        _ -> on(lot).stream()
-                                .filter(LineView::isWanted)
-                                .flatMap(line -> line.top().stream())
-                                .collect(Collectors.groupingBy(bid -> bid.mark)))
-                .getOrDefault(mark, List.of());
+    /** The lot's words with this reference, the void ones too. */
+    List<Word> named(String lot, String reference) {
+        Map<Long, List<Word>> marked =
+                byMark.computeIfAbsent(lot, _ -> wordsOn(lot).collect(Collectors.groupingBy(word -> word.mark)));
+        return marks(lot, reference).stream()
+                .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
+                .toList();
+    }
+
+    /** Whether it is a bid, and its line's last word. */
+    boolean isWanted(Word word) {
+        return !word.isWithdrawal() && line(word.id).top().equals(Optional.of(word));
+    }
+
+    /** The lot's words, the void ones too. */
+    Stream<Word> wordsOn(String lot) {
+        return Stream.concat(on(lot).stream(), voidOn(lot).stream()).flatMap(LineView::own);
     }
 
     /** What the lot's void words made of its lines. */
@@ -377,9 +385,7 @@ final class View {
     private Names names(String name) {
         return names.computeIfAbsent(name, _ -> {
             Names lot = new Names(new HashMap<>(), new HashMap<>());
-            for (Word word : Stream.concat(on(name).stream(), voidOn(name).stream())
-                    .flatMap(line -> line.all().stream())
-                    .toList()) {
+            for (Word word : wordsOn(name).toList()) {
                 if (word.mark != Entries.NO_MARK && !word.reference.isEmpty()) {
                     lot.references().put(word.mark, word.reference);
                     lot.marks()

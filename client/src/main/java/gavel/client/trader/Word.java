@@ -118,6 +118,11 @@ final class Word {
         return origin().unread().isPresent();
     }
 
+    /** Whether it lacks its date, and has this reach. */
+    boolean reaches(Origin.Reach reach) {
+        return origin().unread().filter(unread -> unread.reach() == reach).isPresent();
+    }
+
     /** A further bid is not sent before a read, because it may have been placed, and withdrawn, on another line. */
     boolean isHeldBack() {
         return !id.line().equals(Line.FIRST)

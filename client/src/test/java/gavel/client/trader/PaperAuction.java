@@ -309,7 +309,7 @@ final class PaperAuction {
                 View now = new View(
                         setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
                 all.stream()
-                        .map(word -> now.line(word.id).lastSealOf(word))
+                        .flatMap(word -> Dating.sealsOf(now, word).stream())
                         .filter(word -> now.counts(word) && !word.isHeldBack())
                         .map(word -> new Sent(present.auction(), word.entry))
                         .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);

@@ -1,19 +1,23 @@
 package gavel.client.trader;
 
+import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the trader meant stands, though its machine could not read what came before. */
 class RemaindersTest {
@@ -282,9 +286,6 @@ class RemaindersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the change lapses, since the book has swept the line that its sender saw",
-            withExceptions = AssertionError.class)
     void anUnreadNewPriceFollowsABidThatABookMovedToAnotherLine() {
         main.list();
         main.send(Way.OUTAGE, place(wish("north", 100, "a")), Slip.Kind.FURTHER);
@@ -292,5 +293,92 @@ class RemaindersTest {
         main.send(Way.OUTAGE, replace("a", 50));
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "'',north,UNREAD", "'',north,NEVER_READ"})
+    void soDoesThatOfAConfirmedBid(String reference, String name, Way way) {
+        other.list();
+        main.send(place(wish("north", 100, reference)), Slip.Kind.FURTHER);
+        other.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 390, reference))));
+        Outcome.Row row = main.send(way, replace(name, 50)).getFirst();
+        assertThat(row.verdict()).isEqualTo(way == Way.UNREAD ? Verdict.DONE : Verdict.UNCONFIRMED);
+        assertThat(main.alerts).isEmpty();
+        if (way != Way.UNREAD) {
+            main.resend();
+        }
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(lapsed()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,a", "'',north"})
+    void aNewPriceGoesToTheBidThatItsOwnHadDoubled(String reference, String name) {
+        main.list();
+        main.send(Way.OUTAGE, place(wish("north", 390, reference)), Slip.Kind.FURTHER);
+        other.send(place(wish("north", 390, reference)));
+        main.send(Way.OUTAGE, replace(name, 50));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aChangeFindsItsReferenceInANewBidOnItsLine() {
+        main.send(place(wish("north", 100, "a"), wish("south", 100, "b")));
+        other.send(new Request.Book(List.of()));
+        other.send(new Request.Book(List.of(wish("north", 390, "a"), wish("south", 390, "b"))));
+        main.send(Way.OUTAGE, replace("a", 50));
+        main.send(Way.OUTAGE, withdraw("b"));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(lapsed()).isEmpty();
+    }
+
+    @Test
+    void aRowIsNotConfirmedByAnotherThatFollowedItsBidToTheSameLine() {
+        main.send(place(
+                wish("north", 100, "a").onLine("1"), wish("north", 110, "b").onLine("2")));
+        other.send(new Request.Book(List.of(wish("north", 390, "b").onLine("1"))));
+        Request both = new Request.Replace(Stream.of("a", "b")
+                .map(name -> new Repricing(BidName.of(name), money(50), Optional.empty()))
+                .toList());
+        assertThat(verdicts(main.send(Way.UNREAD, both))).containsExactly(Verdict.OVERRIDDEN, Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aNewPriceThatFollowsKeepsTheBooksLowerDeposit() {
+        main.send(place(wish("north", 100, "a")));
+        other.send(new Request.Book(List.of(
+                Wish.of("north", money(90), Optional.of(money(200)), "a").onLine("2"))));
+        main.send(Way.UNREAD, replace("a", 50));
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(main.setting(Way.CONFIRMED).funds().heldCents()).isEqualTo(20_000);
+    }
+
+    @Test
+    void aNewPriceLeavesALaterBook() {
+        main.list();
+        main.send(Way.OUTAGE, place(wish("north", 100, "a")), Slip.Kind.FURTHER);
+        main.send(Way.OUTAGE, replace("a", 50));
+        other.send(new Request.Book(List.of(wish("north", 390, "a"))));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 390");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,b", "'',''"})
+    void aNewPriceWhoseBidNoRowOfABookCanBeTakenForIsToldThatItLapsed(String reference, String second) {
+        main.list();
+        main.send(Way.OUTAGE, place(wish("north", 100, reference)), Slip.Kind.FURTHER);
+        other.send(new Request.Book(List.of(wish("north", 380, ""), wish("north", 390, second))));
+        main.send(Way.OUTAGE, replace("north", 50));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 380", "north 390");
+        assertThat(lapsed()).hasSize(1);
+    }
+
+    private List<Word> lapsed() {
+        return Dating.lapsed(main.setting(Way.CONFIRMED).view()).toList();
     }
 }
