@@ -39,6 +39,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Names and repeats](names-and-repeats.md) | a command's words name one listing |
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |
 | [The finer rules](finer-rules.md) | what the manual leaves out of the protocol and the store, with the reasons |
+| [The finer limits](finer-limits.md) | the bounds on hostile peers and clients, and the opening's waits, which the manual leaves out |
 | [The exchange's orders](exchange-orders.md) | reads reflect confirmed orders, and validators hold a cancellation without a quorum |
 | [The tally](tally.md) | pages are hashed before the amounts, and rows are stored after the result |
 | [Refilling](refill.md) | a new disk opens each settled auction again |
@@ -104,11 +105,20 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Figures before 4.0.0](figures-before-4.md) | the days of 1.2.0, 2.0.0 and 3.0.0 |
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
+| [The test suite's time](test-suite-time.md) | how the tests are spread over the cores |
+| [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
+| [Traders' lives](traders-lives.md) | the first model test of a trader's life |
+| **Checks, each by a model that wrote none of the code** | |
+| [The promises](promise-check.md) | the first check of the promises under faults |
+| [The secrecy argument](secrecy-review.md) | the argument, read against the code |
+| [The protocol of ticks](tick-review.md) | the safety of votes, acks and stamps |
+| [The false answers of 1.2.0](false-answers-review.md) | whether their fixes hold |
+| [Sets and nonces](sets-review.md) | the rules of sets, and the randomness of sealing |
+| [The code](code-review.md) | the code, and changes to its tests |
+| [The four users' jobs](users-trial.md) | each user's tasks, tried from the manual |
 | [The promises of 4.0.0](promise-check-4.md) | an outside check under faults, which found two wrong answers |
 | [Market days from the manual](market-trial.md) | an outside check of prices, awards, charges and confidential results |
 | [Trying to make a trader pay](making-a-trader-pay.md) | an outside hour with the traders' tools, which found 13 faults |
-| [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
-| [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Designs that ticks and the client's policy replaced** | |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
@@ -116,9 +126,3 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The peak](the-peak.md) | clients ping less, and share work stops while rounds are slow |
 | [Overload](overload.md) | a noisy account waits behind itself, and a full validator refuses before it checks |
 | [Hedging](hedging.md) | a ping tells a silent validator from a slow one |
-
-[The test suite's time](test-suite-time.md) says how the tests are spread over the cores.
-
-Seven entries are checks, each by a model that wrote none of the code: [the promises](promise-check.md),
-[the secrecy argument](secrecy-review.md), [the protocol of ticks](tick-review.md), [the false answers of 1.2.0](false-answers-review.md),
-[sets and nonces](sets-review.md), [the code](code-review.md) and [the four users' jobs](users-trial.md).

@@ -219,3 +219,45 @@ In the same way no honest process votes for a batch with a retired form, so `out
 A new disk does not later copy a settled auction that it has left to the archives. It keeps asking for a cancelled one, and copies it once 13 peers can give it. With fewer than 7 archives and too few peers up, it waits and is not ready.
 After an upgrade from 2.0.0 or earlier, each process copies what any peer has of the auctions that were cancelled before.
 A peer that comes up later makes it unready until that is done, or for 30 s for each such auction if the peer does not answer.
+
+| auction | left to the archives once |
+| --- | --- |
+| settled | 13 peers have archived it. Or 7 have, 13 say that they cannot give it, and none does |
+| cancelled | 8 peers have archived it. Or for 30 s, 7 have and too few have kept it, or 13 lack one of its batches |
+
+## Orders' topics
+
+| instruction | topic |
+| --- | --- |
+| allow | the allowances |
+| credit, pay out | the reference |
+| enrol | the set of accounts |
+| suspend or readmit | the account's standing |
+| change key, revoke | the account's key |
+| list | the auction's name |
+| cancel | the auction's id |
+| withdraw lots | the auction's id and those lots |
+| hand over | the one handover |
+| inherit | the page |
+| recall | the one recall |
+
+Before it signs, the client reads the log's height from 2q-n validators that hear a quorum, and signs that height with the instruction. Clocks then play no part in which order came first.
+If no quorum answers within 2 s, an [urgent order](../docs/architecture.md#urgent-orders) signs the height of the latest commit that any validator can show.
+When `list` or `postpone` refuses by itself, as for a close that has passed, it first logs a *drop* on its topics, so that the refusal ends earlier attempts too.
+
+Two revocations of one account may name different keys, and each be signed before the other was logged. Either may be meant to revoke the other's key, so the second to be logged revokes the first one's and admits none.
+Its outcome is `crossed`, and the account cannot bid until a further revocation gives it a key.
+
+## Orders of earlier releases
+
+A handover by a release up to 2.0.0 passed on no names. A ledger that may lack some lists nothing until a *recall* order has given them. The exchange's
+client reads the predecessor's from the blocks that brought its state, which is all that a second cluster needs. For a later one,
+[the exchange gives the rest](../docs/exchange.md#after-a-handover).
+
+| retired form | written by | what differs |
+| --- | --- | --- |
+| `order_v1` | up to 2.0.0 | it overtakes no other order. Topics and snapshots of version 3 start at the first later order |
+| an order with no height | clients up to 2.0.0 | dates alone say which of two was signed first |
+| `list_auction_v1` | up to 3.0.0 | the auction keeps its release's rules, and its bids are not lines. Snapshots of version 5 have the height of the first later listing |
+| `suspend_v1` | up to 3.0.0 | it reaches only later listings |
+| `recall_v1` | 3.0.0 | it gives names only to a ledger that has none |

@@ -175,3 +175,24 @@ A failed check prints five examples of each kind of breach and counts the rest. 
 A good bid is *passed over* if it does not count, while one of the same slice does that was sent a second or more after it, and an
 honest quorum was up for a second from that one's stamp, before the close. So a machine that cannot carry the day fails it. A cluster with a
 steady quorum that acknowledges nothing fails too. Other missed bids are only a figure.
+
+## On separate machines
+
+- `prepare` deals the processes to the hosts in turn, all of shard 0 first. It holds the ceremony among processes on its
+  own machine, so that every shard's host gets its share with the folder. To hold it over the network, add
+  `--no-ceremony`, run `rehearse ceremony plan --host H` on each host of shard 0, and gather their
+  `plan/cluster/validator-N` folders into the plan before copying it.
+- `list` sets the close from how fast its own machine seals, or from `--opens-in SECONDS`. It prints the close in Unix milliseconds.
+  The others read it from the listing.
+- `list` first enrols the accounts and waits for the warm-ups, for at most `--warm-within` seconds. If no further process has become
+  ready for 30 s, it names the rest, and goes on provided that every shard has a quorum.
+- Each load host makes the day's rows, keeps those of its accounts, and checks them against its shard's revealed rows. With fewer hosts
+  than shards, each has several. It prints how early it had sealed its bids, and at the end its own figures. Its report does not grow with the bids.
+  `--record DIR` also writes its whole record.
+- One load host times the result at each validator. The others wait for one lot, as a trader would, and fetch the rest 3 s later.
+- A load host takes a quarter of its machine's memory at its start, or two fifths on one core, so that its traders do not wait for the heap to grow.
+- `merge` writes `summary.json`, and each load host's figures in `slices.json`. A missing report fails the day, which still gets its figures.
+- Each validator host does its own processes' faults. The leader is looked up when bidding opens, and the day fails if the hosts find different ones. After a power loss
+  in a day with no `faults.csv`, `rehearse validators --again` starts on the surviving data.
+- The order of two bids from different load hosts is checked only through their stamps, to within the clock slack. A
+  `copied` row whose original is on another load host copies a second sealing of that row.

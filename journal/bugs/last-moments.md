@@ -3,7 +3,7 @@
 **Found by** every rehearsal. On a calm day it is the last 150 ms, and more if validators vanish or strangers take their time.
 
 **Why it has no fix.** A bid counts only if a quorum has stored it before the close, which takes a trip to its validator and another to the voters. To count a bid that only its own validator had by then, the voters would have to take that
-validator's word for when it came. They see the same if it lies, and took the bid after the close. The brief wants that one refused, so they must refuse both.
+validator's word for when it came. They see the same if it lies, and took the bid after the close. Gavel promises to refuse that one, so they must refuse both.
 
 | remedy | why not |
 | --- | --- |
