@@ -1,6 +1,6 @@
 # Trying the false answers again
 
-Release 1.2.0 could make a trader pay the wrong price, or tell a user something false, in 18 known ways. A reviewer who wrote none
+Release 1.2.0 could make a trader pay the wrong price, or tell a user something false, in 18 known ways. A model that wrote none
 of the fixes gave the same commands to 1.2.0 and to the fixed code, each on local clusters of seven, with the desk in Chromium.
 
 ## What each release did

@@ -1,6 +1,6 @@
 # The review of ticks
 
-The bid path was rebuilt on ticks and had passed 200 simulated days. Someone who wrote none of it then read it against the
+The bid path was rebuilt on ticks and had passed 200 simulated days. A model that wrote none of it then read it against the
 promises and the design's 21 rules, tried its departures in the design's randomized model, and sharpened the simulator. Every
 fault below was found by reading. The simulator of that moment had no liar that could reach any of them.
 

@@ -1,6 +1,6 @@
 # After a passing overload, a busy client's convoys kept the cluster too busy
 
-**Found by** a model that ran the whole day on one machine, with 21 validators and shared connections. This round's [fix for overtaken bids](old-bids-overtaken.md) had caused it.
+**Found by** a model that ran the whole day on one machine, with 21 validators and shared connections. The [fix for overtaken bids](old-bids-overtaken.md) had caused it.
 
 **How it showed.** All validators ran a tenth of the time for 20 s, from 110 s before the close. With 2.0.0 the waits were normal 6 s later, and results took 14 s.
 With e3be2138 the waits were long for another 50 s, a bid cost 39% more processor time, and there was no result within 60 s. Busy loops beside the cluster for 25 s did the same.
