@@ -2,8 +2,8 @@
 
 ## The problem
 
-On a whole day with a client for each account, 1.2.0 had a median wait of 162 ms and a rush wait of 588 ms on these
-machines (21 four-core VMs, 20 ms apart). A receipt waited for a clock's beat, and then for two rounds with one batch in flight.
+On a whole day with a client for each account, 1.2.0 had a median wait of 162 ms and a rush wait of 588 ms on
+21 four-core VMs, 20 ms apart. A receipt waited for a clock's beat, and then for two rounds with one batch in flight.
 A client's second copy of a bid went into a second lane, so hedging under load made the load worse, and copies counted against no limit.
 
 ## The designs
