@@ -1,12 +1,12 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.market.RadixOrder;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,8 +16,8 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Hashes one page of a confidential auction, so that each row can be proved alone. Every row has a leaf and a salt of its own, so
- * the other leaves in a proof confirm no guess at their rows. They are padded to a full page and sorted, so a proof does not show how
- * many rows the page has. Of this row's place it shows only the order among leaves with the same first byte, which may be padding.
+ * the other leaves in a proof confirm no guess at their rows. They are padded to a full page and sorted, so a proof shows neither how
+ * many rows the page has nor this row's place among them.
  */
 final class SaltedRows {
     static final int LEAVES_BYTES = Page.ROWS * Digest.SIZE;
@@ -103,15 +103,15 @@ final class SaltedRows {
         return this;
     }
 
-    /** By their first bytes, and otherwise in the rows' order. */
+    /** By their first 7 bytes, which are enough that no two tie. A tie would show the rows' order. */
     private byte[] sorted() {
-        long[] firstBytes = new long[Page.ROWS];
-        for (int row = 0; row < Page.ROWS; row++) {
-            firstBytes[row] = Byte.toUnsignedLong(leaves[row * SIZE]);
-        }
+        ByteBuffer unsorted = ByteBuffer.wrap(leaves);
+        long[] keys = new long[Page.ROWS];
+        Arrays.setAll(keys, row -> (unsorted.getLong(row * SIZE) >>> Byte.SIZE) * Page.ROWS + row);
+        Arrays.sort(keys);
         ByteBuffer sorted = ByteBuffer.allocate(LEAVES_BYTES);
-        for (int row : RadixOrder.rising(firstBytes)) {
-            sorted.put(leaves, row * SIZE, SIZE);
+        for (long key : keys) {
+            sorted.put(leaves, (int) (key % Page.ROWS) * SIZE, SIZE);
         }
         return sorted.array();
     }

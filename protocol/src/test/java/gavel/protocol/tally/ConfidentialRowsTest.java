@@ -10,6 +10,7 @@ import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +91,7 @@ class ConfidentialRowsTest {
         assertThat(leaves)
                 .hasSize(Page.ROWS)
                 .doesNotHaveDuplicates()
-                .isSortedAccordingTo(Comparator.comparingInt(leaf -> Byte.toUnsignedInt(leaf.bytes()[0])));
+                .isSortedAccordingTo(Comparator.comparing(Digest::bytes, Arrays::compareUnsigned));
     }
 
     @Test
