@@ -86,3 +86,13 @@ certified pass down and up. It is not built. Neither is a cheaper round for a li
 The first shard also sends the result to six shards while its readers wait for it. Letting readers go first is ec9b033d. It is left out, because over loopback readers
 already had it within 140 ms, so I could show no gain. Try it if real readers come much later than the first shard's `result` step.
 Every process also still holds all accounts, and hashes a page for every lot.
+
+## Only 500 machines were to be had
+
+The request for 1,000 was refused: no cluster of more than 500 was available. So the run has 500 one-core machines: 20 shards, of which 19 hold accounts,
+79 load hosts and the exchange. That splits the question in two.
+
+- What does the tenfold day do on half the machines? It compares with 1.2.0's day on 527.
+- Does the fivefold day, which gives each machine the load planned above, meet the targets? It shows the slowest of 19 shards and their fan-in, but not 40.
+
+Each runs calm, and then with 42 validators' processes killed. The victims are named by number, so that the hosts cannot disagree about them.
