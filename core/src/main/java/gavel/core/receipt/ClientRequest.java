@@ -17,6 +17,9 @@ public final class ClientRequest {
 
     private static final int[] NOTICES_AT_MS = {Timer.FIRST_NOTICE.ms(), Timer.SECOND_NOTICE.ms()};
 
+    /** The most notices that a request gets: one from the port, and the further ones from here. */
+    public static final int NOTICES = 1 + NOTICES_AT_MS.length;
+
     /** One entry's place in a request. It is answered exactly once. */
     public record Seat(ClientRequest request, int index) {
         void acknowledge(Receipt receipt) {

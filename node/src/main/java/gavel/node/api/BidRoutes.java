@@ -31,9 +31,6 @@ final class BidRoutes {
 
     private static final Duration LOOKUPS_TURN = Duration.ofMillis(1);
 
-    /** The port's own, and the core's two further ones. */
-    private static final int NOTICES = 3;
-
     private final Backend backend;
     private final BidMetrics metrics;
     private final Bodies entryBodies =
@@ -77,7 +74,7 @@ final class BidRoutes {
                     entries.count(),
                     () -> backend.validator()
                             .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow), reply))) {
-                for (int left = isSlow ? NOTICES : 1; left > 0; left--) {
+                for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
                     request.incoming().notice();
                 }
             } else {

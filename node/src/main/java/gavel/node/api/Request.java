@@ -33,6 +33,7 @@ final class Request {
     private final Incoming incoming;
     private final Map<String, String> pathParameters;
     private final Consumer<Overload> onBusy;
+    private volatile @Nullable Map<String, List<String>> queryParameters;
 
     Request(Incoming incoming, Map<String, String> pathParameters) {
         this(incoming, pathParameters, _ -> {});
@@ -198,8 +199,12 @@ final class Request {
 
     /** Names are matched whatever their case. */
     private Optional<String> query(String name) {
-        return new QueryStringDecoder(incoming.address())
-                .parameters().entrySet().stream()
+        Map<String, List<String>> parameters = queryParameters;
+        if (parameters == null) {
+            parameters = new QueryStringDecoder(incoming.address()).parameters();
+            queryParameters = parameters;
+        }
+        return parameters.entrySet().stream()
                         .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
                         .map(parameter -> parameter.getValue().getFirst())
                         .findFirst();

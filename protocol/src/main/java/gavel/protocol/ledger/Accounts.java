@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ final class Accounts {
     private final Cluster cluster;
     private final List<Row> rows = new ArrayList<>();
     private final Map<String, Integer> byName = new HashMap<>();
+    private final Map<Integer, BitSet> byShard = new HashMap<>();
 
     /** Only grows, so frozen {@link Bidders} can share it from other threads. */
     private final Map<VerifyingKey, Integer> byKey = new ConcurrentHashMap<>();
@@ -54,8 +56,8 @@ final class Accounts {
     }
 
     IntStream ofShard(int shard, int from) {
-        return IntStream.range(from, rows.size())
-                .filter(number -> rows.get(number).shard() == shard);
+        BitSet numbers = byShard.getOrDefault(shard, new BitSet());
+        return IntStream.iterate(numbers.nextSetBit(from), number -> number >= 0, number -> numbers.nextSetBit(number + 1));
     }
 
     Optional<Account> named(String name) {
@@ -97,6 +99,7 @@ final class Accounts {
         int number = byName.computeIfAbsent(account.name(), _ -> rows.size());
         if (number == rows.size()) {
             rows.add(new Row(account, cluster.shardOf(account.name())));
+            byShard.computeIfAbsent(rows.getLast().shard(), _ -> new BitSet()).set(number);
         } else {
             Row old = rows.set(number, new Row(account, rows.get(number).shard()));
             records -= records(old.account());
