@@ -23,6 +23,9 @@ public final class Upkeep {
 
     private static final long SPARES_BY_NS = 30 * SECOND_NS;
 
+    /** From this long before a close, a client that has read from a quorum keeps those connections for its next read. */
+    private static final long RUSH_NS = 180 * SECOND_NS;
+
     /** Shorter than a NAT's memory of an idle connection, which is a minute or more. */
     private static final long IDLE_NS = 45 * SECOND_NS;
 
@@ -99,7 +102,8 @@ public final class Upkeep {
         boolean justClosed = closesNs.floor(transport.wallNs()) != null;
         long nowNs = transport.monotonicNs();
         List<Route> linked = linked();
-        int surplus = justClosed ? 0 : linked.size() - wanted;
+        boolean readsInRush = leftNs < RUSH_NS && linked.size() >= routes.cluster().quorum();
+        int surplus = justClosed || readsInRush ? 0 : linked.size() - wanted;
         for (Route route : linked) {
             boolean unused = nowNs - route.usedNs() >= UNUSED_NS;
             boolean idle = nowNs - route.heardNs() >= IDLE_NS;
