@@ -48,6 +48,9 @@ final class EntrySearch {
 
     private static final Duration LONGEST_STALL = Duration.ofSeconds(8);
 
+    /** Even if no quorum can be had, the rest may show an entry. */
+    private static final Duration EVERYONE_AFTER = LONGEST_STALL.dividedBy(2);
+
     /** How long it waits for the rest once too many have failed, since they may yet show an entry or refuse. */
     private static final Duration LAST_CHANCE = Duration.ofSeconds(1);
 
@@ -113,22 +116,30 @@ final class EntrySearch {
     }
 
     /**
-     * Asks a quorum, and another for each that fails. The rest can make up a quorum only once 2q - n have finished, and are
-     * asked if the others then take as long again. When all are slow, more questions and handshakes would slow them further.
+     * Asks a quorum, and another for each that fails. The rest can make up a quorum only once 2q - n have finished. If the
+     * others then take as long again, it asks two more for each that is missing, and after twice that time it asks everyone.
+     * When all are slow, more questions and handshakes would slow them further.
      */
     private void search(List<Integer> order, Duration patience, CompletionService<Sample> listings)
             throws InterruptedException {
         List<Signature> signatures = signatures();
-        // Even if no quorum can be had, the rest may show an entry.
-        Duration restAfter = LONGEST_STALL.dividedBy(2);
+        Duration restAfter = EVERYONE_AFTER;
         int asked = 0;
+        int spares = 0;
         while (!isOver() && leftNs(patience, began.stopwatchNs()) > 0) {
-            int wanted = leftNs(restAfter, began.stopwatchNs()) > 0 ? cluster.quorum() + failures.size() : order.size();
+            if (spares == 0 && leftNs(restAfter, began.stopwatchNs()) <= 0) {
+                spares = 2 * (cluster.quorum() - finished.size());
+            }
+            Duration moreAfter = spares == 0 ? restAfter : shorter(restAfter.multipliedBy(2), EVERYONE_AFTER);
+            if (spares > 0 && leftNs(moreAfter, began.stopwatchNs()) <= 0) {
+                spares = order.size();
+            }
+            int wanted = cluster.quorum() + failures.size() + spares;
             while (asked < Math.min(wanted, order.size())) {
                 int validator = order.get(asked++);
                 var _ = listings.submit(() -> list(validator, signatures));
             }
-            Duration until = asked < order.size() ? shorter(restAfter, patience) : patience;
+            Duration until = asked < order.size() ? shorter(moreAfter, patience) : patience;
             Future<Sample> listing =
                     listings.poll(Math.min(PAUSE.toNanos(), leftNs(until, began.stopwatchNs())), TimeUnit.NANOSECONDS);
             if (listing != null) {

@@ -108,6 +108,31 @@ class EntrySearchTest extends OnScriptedCluster {
     }
 
     @Test
+    void everyoneIsAskedIfTheFirstSparesAreSilentToo() {
+        servers.script = asked -> {
+            if (asked.turn() < ScriptedCluster.QUORUM - 1 || asked.turn() == ScriptedCluster.SIZE - 1) {
+                answer(asked, List.of(), List.of());
+            }
+        };
+        assertThat(read(network.client(), List.of()).shortfall()).isEmpty();
+    }
+
+    @Test
+    void oneSilentValidatorDoesNotBringInAllTheRest() {
+        servers.script = asked -> {
+            if (asked.turn() > 0) {
+                // Slow first answers give the spares as long, which is enough on a busy machine.
+                CompletableFuture.delayedExecutor(asked.turn() < ScriptedCluster.QUORUM ? 500 : 100, TimeUnit.MILLISECONDS)
+                        .execute(() -> answer(asked, List.of(), List.of()));
+            }
+        };
+        Client client = network.client(ScriptedCluster.SIZE);
+        client.connect(0).join();
+        assertThat(read(client, List.of()).shortfall()).isEmpty();
+        assertThat(servers.heard).hasSizeLessThan(ScriptedCluster.SIZE);
+    }
+
+    @Test
     void fewerThanAQuorumProveNothing() {
         servers.script = asked -> {
             if (asked.turn() < ScriptedCluster.QUORUM - 1) {
