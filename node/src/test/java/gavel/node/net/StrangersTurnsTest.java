@@ -74,7 +74,7 @@ class StrangersTurnsTest {
 
     @Test
     void anAccountWaitsForOneTurnOfEachOfTheirQueuesAtMost() throws Exception {
-        assertThat(strangersServedBeforeATraderThatFirstAsked("/prove")).isLessThanOrEqualTo(2);
+        assertThat(othersServedBeforeATrader("/prove", "/")).isLessThanOrEqualTo(2);
     }
 
     @Test
@@ -82,10 +82,18 @@ class StrangersTurnsTest {
             value = "a trader that has yet to show its account waits behind the strangers at its address",
             withExceptions = AssertionError.class)
     void soDoesATraderThatHasJustConnected() throws Exception {
-        assertThat(strangersServedBeforeATraderThatFirstAsked("/")).isLessThanOrEqualTo(2);
+        assertThat(othersServedBeforeATrader("/", "/")).isLessThanOrEqualTo(2);
     }
 
-    private int strangersServedBeforeATraderThatFirstAsked(String path) throws Exception {
+    @Test
+    @ExpectedToFail(
+            value = "accounts' reads share the event loops with bids, and are taken in the order that they came",
+            withExceptions = AssertionError.class)
+    void soDoesABidAmongOtherAccountsReads() throws Exception {
+        assertThat(othersServedBeforeATrader("/prove", "/prove")).isLessThanOrEqualTo(2);
+    }
+
+    private int othersServedBeforeATrader(String traderFirstAsks, String othersFirstAsk) throws Exception {
         List<Socket> together = new ArrayList<>();
         while (together.size() < 2 * STRANGERS_EACH_SIDE + 2) {
             sockets.add(tls.getSocketFactory()
@@ -97,7 +105,9 @@ class StrangersTurnsTest {
             }
         }
         Socket trader = together.get(STRANGERS_EACH_SIDE);
-        postAndAwait(trader, path);
+        for (Socket socket : together) {
+            postAndAwait(socket, socket.equals(trader) ? traderFirstAsks : othersFirstAsk);
+        }
         postAndAwait(together.removeLast(), "/hold");
         served.clear();
         for (Socket socket : together) {
