@@ -80,6 +80,30 @@ and even the day without readers missed bids. So **these runs do not show that r
 | none | 25,514 | 5,575 | 1,799 | | held | 889 |
 | a tenth | 68,578 | 5,726 | 1,863 | 152,760; 0; 60 ms | held | 755 |
 
+## On separate machines
+
+On 21 machines with four cores, 4,000 readers took the standard day's rush wait from 244 to 775 ms, and 162 bids were missed. Apart from the first seconds, the waits were alike until
+4 s before the close. Then validators had about 2.5 cores busy at normal priority, against 1.8 without readers, and the load machines 2.8 against 1.7.
+These are a validator's mean seconds of processor time for the day, from one run each.
+
+| thread | no readers | readers |
+| --- | --- | --- |
+| indexing and answering | 0 | 7.5 |
+| the bids' event loops | 9.6 | 16.3 |
+| handshakes, and strangers' requests | 7.2 | 11.9 |
+| proofs and passes | 2.0 | 3.6 |
+| the core | 24.3 | 26.1 |
+
+Nine more connections for each reader are 18% more than the day's 200,000, but their two threads took 68% more time. The client had two habits that add handshakes.
+
+| habit | now |
+| --- | --- |
+| It hung up all but five connections once they were unused for 15 s, so the next read dialled nine again | In the last 3 minutes a client that is connected to a quorum stays so |
+| When one answer was late it asked all seven other validators, most often at the peak | It asks two for each missing answer, and everyone after twice the time |
+
+The first costs places: if all 40,000 traders read, a validator holds about 27,000 connections, for which it needs 1.1 GiB of free heap. The second doubles a read's wait when its spares are silent too.
+**Neither has run on separate machines**, so it is not known how many of the 162 bids they save.
+
 ## What is left
 
 - **On a full machine, reads still cost some bids of the last 650 ms.** In the run with programs, making the reads took up to 4 of the 32 cores. Their packets
@@ -90,3 +114,4 @@ and even the day without readers missed bids. So **these runs do not show that r
 ## Tests
 
 `RestsTest` holds the share of a core in simulated time, and `CheckedAskersTest` counts the checks. `EntrySearchTest` counts the questions to slow and to busy validators.
+`UpkeepTest` counts the connections that a reader keeps.

@@ -122,7 +122,8 @@ class EntrySearchTest extends OnScriptedCluster {
         servers.script = asked -> {
             if (asked.turn() > 0) {
                 // Slow first answers give the spares as long, which is enough on a busy machine.
-                CompletableFuture.delayedExecutor(asked.turn() < ScriptedCluster.QUORUM ? 500 : 100, TimeUnit.MILLISECONDS)
+                CompletableFuture.delayedExecutor(
+                                asked.turn() < ScriptedCluster.QUORUM ? 500 : 100, TimeUnit.MILLISECONDS)
                         .execute(() -> answer(asked, List.of(), List.of()));
             }
         };

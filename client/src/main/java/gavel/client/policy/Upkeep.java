@@ -102,7 +102,8 @@ public final class Upkeep {
         boolean justClosed = closesNs.floor(transport.wallNs()) != null;
         long nowNs = transport.monotonicNs();
         List<Route> linked = linked();
-        boolean readsInRush = leftNs < RUSH_NS && linked.size() >= routes.cluster().quorum();
+        boolean readsInRush =
+                leftNs < RUSH_NS && linked.size() >= routes.cluster().quorum();
         int surplus = justClosed || readsInRush ? 0 : linked.size() - wanted;
         for (Route route : linked) {
             boolean unused = nowNs - route.usedNs() >= UNUSED_NS;

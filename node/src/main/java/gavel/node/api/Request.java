@@ -205,9 +205,9 @@ final class Request {
             queryParameters = parameters;
         }
         return parameters.entrySet().stream()
-                        .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
-                        .map(parameter -> parameter.getValue().getFirst())
-                        .findFirst();
+                .filter(parameter -> parameter.getKey().equalsIgnoreCase(name))
+                .map(parameter -> parameter.getValue().getFirst())
+                .findFirst();
     }
 
     private static int number(String name, String text, int most) {

@@ -57,7 +57,8 @@ final class Accounts {
 
     IntStream ofShard(int shard, int from) {
         BitSet numbers = byShard.getOrDefault(shard, new BitSet());
-        return IntStream.iterate(numbers.nextSetBit(from), number -> number >= 0, number -> numbers.nextSetBit(number + 1));
+        return IntStream.iterate(
+                numbers.nextSetBit(from), number -> number >= 0, number -> numbers.nextSetBit(number + 1));
     }
 
     Optional<Account> named(String name) {
