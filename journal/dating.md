@@ -63,6 +63,10 @@ early, and a later book lost to an earlier bid. Now the reading before still hol
 still followed. A slow first reading is taken once more. Java does that after 1 s, when a change has already gone unread, and waits only 250 ms for it, so that an overload
 does not hold a bid twice. A date can still be early by as long as the best reading took.
 
+We looked for a way to end that, and found none. A read that took 3 s looks the same to everyone whether its question or its answer was slow, so the instruction's true date
+lies anywhere in those 3 s. We take the earliest, and an earlier instruction that no read shows may then override a confirmed one. With the latest, a command that was held up
+would override a later one that was confirmed. Confirming only after a quick read would confirm nothing in an overload. So it is now among the promises' limits, with a test.
+
 **A stored withdrawal by reference guessed line 1,** and only the command that gave it looked for the bid elsewhere, never a later resend. Refusing the guess took three lines.
 It failed a history in which the read is merely late, and would have held up the file's other withdrawals. Now dating withdraws another machine's earlier bid with that reference on
 any line of the lot, at the instruction's own date.

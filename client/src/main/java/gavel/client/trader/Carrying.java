@@ -95,7 +95,7 @@ final class Carrying {
             unfinished(
                     cancelled,
                     word -> !planned.contains(word.id)
-                            && deposit(word).cents() <= view.present().heldCents(word.id));
+                            && deposit(word).cents() <= view.present().holdings().depositCents(word.id));
         }
     }
 
@@ -117,15 +117,9 @@ final class Carrying {
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
     void finish(LineView line, Word word) {
         if (word.id.equals(line.id()) && isBuried(word)) {
-            planner.copy(new Draft(
-                    new LineId(word.id.lot(), SPARE),
-                    new Revision(word.precedence.revision()),
-                    Entries.NO_MARK,
-                    Optional.empty(),
-                    Money.ZERO,
-                    "",
-                    word.origin(),
-                    Scope.SWEEP));
+            LineId spare = new LineId(word.id.lot(), SPARE);
+            Revision revision = new Revision(word.precedence.revision());
+            planner.copy(Draft.withdrawal(spare, revision, Entries.NO_MARK, "", word.origin(), Scope.SWEEP));
             return;
         }
         if (view.counts(word)) {

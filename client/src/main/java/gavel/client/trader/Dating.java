@@ -189,15 +189,7 @@ final class Dating {
         Unread unread = origin.unread().orElseThrow();
         Revision next = Planner.above(word, new Revision(Revision.LEAST));
         if (unread.twins() > 0 && doubles(word, unread.twins())) {
-            return Optional.of(new Draft(
-                    word.id,
-                    next,
-                    word.mark,
-                    Optional.empty(),
-                    Money.ZERO,
-                    word.reference,
-                    origin.dated(),
-                    Scope.LINE));
+            return Optional.of(Draft.withdrawal(word.id, next, word.mark, word.reference, origin.dated(), Scope.LINE));
         }
         long dateNs = dateNs(word);
         if (dateNs == 0) {

@@ -20,6 +20,10 @@ record Draft(
         String reference,
         Origin origin,
         Scope scope) {
+    static Draft withdrawal(LineId id, Revision revision, long mark, String reference, Origin origin, Scope scope) {
+        return new Draft(id, revision, mark, Optional.empty(), Money.ZERO, reference, origin, scope);
+    }
+
     @Override
     public String toString() {
         return "a value of " + id;

@@ -32,9 +32,9 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore) {
         Money least = Money.MAX;
         boolean holdsMore = false;
         for (AccountInfo.Admission admission : admissions) {
-            Words listing = words.apply(admission.auction());
-            BigInteger cents = listing.heldCents();
-            holdsMore |= !listing.unknownExposures().isEmpty();
+            Holdings holdings = words.apply(admission.auction()).holdings();
+            BigInteger cents = holdings.cents();
+            holdsMore |= !holdings.unknown().isEmpty();
             held = held.add(cents);
             if (cents.signum() > 0 || wanted.equals(Optional.of(admission.auction()))) {
                 least = Collections.min(List.of(least, admission.funds()));

@@ -215,8 +215,7 @@ final class Planner {
         LineView first = view.line(new LineId(lot, Line.FIRST));
         if (!first.isLive()) {
             Revision revision = above(first.highest().stream(), new Revision(Revision.LEAST));
-            copy(new Draft(
-                    first.id(), revision, Word.GUARD, Optional.empty(), Money.ZERO, "", Origin.ELSEWHERE, Scope.LINE));
+            copy(Draft.withdrawal(first.id(), revision, Word.GUARD, "", Origin.ELSEWHERE, Scope.LINE));
         }
     }
 
@@ -393,26 +392,17 @@ final class Planner {
     }
 
     private void checkFunds() {
-        if (view.isOpen() && setting.terms().hasLimit()) {
-            BigInteger rise = Exposure.rise(view.present(), drafts.values(), together);
-            spend(rise, true);
-            exposure = Optional.of(Funds.capped(view.present()
-                            .heldCents()
-                            .add(together ? rise : Exposure.rise(view.present(), drafts.values(), true))))
-                    .filter(_ -> drafts.keySet().containsAll(view.present().unknownExposures()));
-        } else if (view.isOpen()) {
-            // A deposit that goes down frees nothing yet, since the close may fall between two changes.
-            BigInteger rises = drafts.values().stream()
-                    .mapToLong(draft -> draft.deposit().cents() - view.present().heldCents(draft.id()))
-                    .mapToObj(cents -> BigInteger.valueOf(Math.max(0, cents)))
-                    .reduce(BigInteger.ZERO, BigInteger::add);
-            spend(rises, false);
+        if (!view.isOpen()) {
+            return;
         }
-    }
-
-    private void spend(BigInteger cents, boolean underLimit) {
-        spends = cents.signum() > 0;
-        setting.funds().lack(cents, underLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
+        Holdings held = view.present().holdings();
+        boolean hasLimit = setting.terms().hasLimit();
+        BigInteger rise = held.rise(drafts.values(), together && hasLimit);
+        spends = rise.signum() > 0;
+        setting.funds().lack(rise, hasLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
+        if (hasLimit && drafts.keySet().containsAll(held.unknown())) {
+            exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));
+        }
     }
 
     private Planned planned() {

@@ -67,12 +67,7 @@ final class Words {
     private boolean lacksPast;
     private long leastSeen = Long.MAX_VALUE;
 
-    // The deposits are summed as lines change, so that a call about one bid costs the same however many there are.
-    private final Map<LineId, Long> heldCents = new HashMap<>();
-    private final Map<String, Long> exposureCents = new HashMap<>();
-    private final Set<LineId> unknownExposures = new HashSet<>();
-    private final Set<LineId> changed = new HashSet<>();
-    private BigInteger allHeldCents = BigInteger.ZERO;
+    private final Holdings holdings = new Holdings(this);
 
     Words(Digest auction, int shard) {
         this.auction = auction;
@@ -100,7 +95,7 @@ final class Words {
         if (terms.isPresent() && info.withdrawnLots().size() > withdrawnLots.size()) {
             List<Listing.Lot> lots = terms.get().listing().lots();
             info.withdrawnLots().forEach(lot -> withdrawnLots.add(lots.get(lot).name()));
-            changed.addAll(heldCents.keySet());
+            holdings.touchAll();
         }
         return this;
     }
@@ -226,66 +221,12 @@ final class Words {
         return lines.on(lot);
     }
 
-    /** The most that the line can hold, whichever of its entries in doubt arrive. */
-    long heldCents(LineId id) {
-        return possibleTops(id).stream()
-                .mapToLong(word -> word.deposit.cents())
-                .max()
-                .orElse(0);
+    Holdings holdings() {
+        return holdings;
     }
 
-    private boolean mayHaveUnreadableBid(LineId id) {
-        return possibleTops(id).stream().anyMatch(word -> !word.isWithdrawal() && word.amount.isEmpty());
-    }
-
-    private List<Word> possibleTops(LineId id) {
-        List<Word> tops = new ArrayList<>(1);
-        for (Word word : on(id.lot()).getOrDefault(id.line(), List.of())) {
-            if (!word.isVoided() && !word.hasFailed()) {
-                tops.add(word);
-                if (word.isProven() && !(word.scope() instanceof Scope.Conditional)) {
-                    break;
-                }
-            }
-        }
-        return tops;
-    }
-
-    /** What each of the lot's lines asks for, by the highest of these words that can count. */
-    Map<Line, Optional<Ask>> highestAsks(String lot, Predicate<Word> these) {
-        Map<Line, Optional<Ask>> asks = new HashMap<>();
-        on(lot).forEach((line, words) -> words.stream()
-                .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
-                .findFirst()
-                .ifPresent(word -> asks.put(line, word.amount)));
-        return asks;
-    }
-
-    /** All the deposits, or under a credit limit the exposure. */
-    BigInteger heldCents() {
-        boolean hasLimit = terms.filter(Terms::hasLimit).isPresent();
-        changed.forEach(id -> hold(heldCents, id, hasLimit ? 0 : heldCents(id)));
-        if (hasLimit) {
-            changed.forEach(unknownExposures::remove);
-            changed.stream().filter(this::mayHaveUnreadableBid).forEach(unknownExposures::add);
-            changed.stream().map(LineId::lot).distinct().toList().parallelStream()
-                    .map(lot -> Map.entry(lot, Exposure.held(this, lot)))
-                    .toList()
-                    .forEach(lot -> hold(exposureCents, lot.getKey(), lot.getValue()));
-        }
-        changed.clear();
-        return allHeldCents;
-    }
-
-    /** Under a credit limit, the lines that {@link #heldCents()} leaves out, since the folder cannot read their amounts. */
-    Set<LineId> unknownExposures() {
-        var _ = heldCents();
-        return unknownExposures;
-    }
-
-    private <K> void hold(Map<K, Long> parts, K part, long cents) {
-        long before = Objects.requireNonNullElse(parts.put(part, cents), 0L);
-        allHeldCents = allHeldCents.add(BigInteger.valueOf(cents - before));
+    boolean hasLimit() {
+        return terms.filter(Terms::hasLimit).isPresent();
     }
 
     void apply(Fact fact) {
@@ -313,7 +254,7 @@ final class Words {
             case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
             case Fact.Listed(Listing listing) -> {
                 terms = Optional.of(new Terms(listing));
-                changed.addAll(heldCents.keySet());
+                holdings.touchAll();
             }
             case Fact.Read read -> {
                 lastRead =
@@ -321,7 +262,7 @@ final class Words {
                 old |= !read.hasLines();
                 unshown = read.unshown();
                 if (voided.addAll(read.voided())) {
-                    changed.addAll(heldCents.keySet());
+                    holdings.touchAll();
                 }
             }
             case Fact.Complete(int entries) -> completeAt = entries;
@@ -374,7 +315,7 @@ final class Words {
         untimed.remove(word);
         unproven.remove(word);
         lines.remove(word);
-        touch(word);
+        holdings.touch(word);
     }
 
     private Word add(Entries entry, String lot, Optional<Ask> amount) {
@@ -391,13 +332,13 @@ final class Words {
             due.forEach(this::index);
             if (fresh.isInSet() && !due.isEmpty() && due.getFirst().witness().sweeps()) {
                 lines.add(due.getFirst().witness());
-                touch(due.getFirst().witness());
+                holdings.touch(due.getFirst().witness());
             }
             return fresh;
         });
         if (word.amount.isEmpty() && amount.isPresent() && !word.isCommit()) {
             word.amount = amount;
-            changed.add(word.id);
+            holdings.touch(word);
         }
         return word;
     }
@@ -428,30 +369,18 @@ final class Words {
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
         lines.add(word);
-        touch(word);
+        holdings.touch(word);
         if (!word.isProven()) {
             unproven.add(word);
         }
     }
 
-    /** Notes the lines whose deposits may change with the word. */
-    private void touch(Word word) {
-        if (word.isCommit()) {
-            changed.addAll(heldCents.keySet());
-            return;
-        }
-        changed.add(word.id);
-        if (word.sweeps()) {
-            on(word.id.lot()).keySet().forEach(line -> changed.add(new LineId(word.id.lot(), line)));
-        }
-    }
-
     /** What is learnt of a commit holds for its members. */
     private void learn(Digest slot, Consumer<Word> news) {
-        sets.in(slot).ifPresent(news.andThen(this::touch));
+        sets.in(slot).ifPresent(news.andThen(holdings::touch));
         in(slot).map(List::of).orElseGet(() -> sets.membersOf(slot)).forEach(word -> {
             news.accept(word);
-            touch(word);
+            holdings.touch(word);
             if (word.isProven()) {
                 unproven.remove(word);
             }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What comes of instructions that the main machine gives without a read, after it has bid 100 on north. */
 class DatingTest {
@@ -38,6 +39,25 @@ class DatingTest {
         other.send(Way.HELD, replace("a", 300));
         assertThat(verdicts(main.send(Way.UNREAD, replace("a", 50)))).containsExactly(Verdict.DONE);
         assertThat(main.alerts).isEmpty();
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aSlowReadStillDatesAChangeAfterOneThatIsOlderThanItTook() {
+        changeASecondAfterAHeldOne(Duration.ofMillis(900));
+    }
+
+    @Test
+    @ExpectedToFail(value = "no machine can tell a slow answer from a slow question", withExceptions = AssertionError.class)
+    void andAfterOneThatIsNewer() {
+        changeASecondAfterAHeldOne(Duration.ofMillis(1100));
+    }
+
+    private void changeASecondAfterAHeldOne(Duration answersTake) {
+        other.send(Way.HELD, replace("a", 190));
+        main.answersTake = answersTake;
+        main.send(replace("a", 50));
         auction.arrive();
         assertThat(auction.standing()).containsExactly("north 50");
     }

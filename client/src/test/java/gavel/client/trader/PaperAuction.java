@@ -214,6 +214,9 @@ final class PaperAuction {
         /** The same for a sleep, which no stopwatch counts. */
         Duration slept = Duration.ZERO;
 
+        /** How old the validators' time is when it arrives. */
+        Duration answersTake = Duration.ZERO;
+
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
         private long readNs;
@@ -279,11 +282,11 @@ final class PaperAuction {
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
-                    new Funds(funds, view.present().heldCents(), false),
+                    new Funds(funds, view.present().holdings().cents(), false),
                     new Timing(
                             new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
                             moment(timeNs),
-                            timed ? timeNs : readNs,
+                            timed ? timeNs - answersTake.toNanos() : readNs,
                             timed,
                             reads),
                     Optional.empty(),

@@ -1,0 +1,165 @@
+package gavel.client.trader;
+
+import gavel.client.legacy.OldBids;
+import gavel.client.legacy.OldEntry;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Listing;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
+import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Scope;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.lane.Rank;
+import gavel.protocol.lane.Receipt;
+import gavel.protocol.market.Asks;
+import gavel.protocol.market.CreditLimit;
+import gavel.protocol.tally.Status;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * What an account's bids in one listing hold of its funds: their deposits, or under a credit limit the most that they could be
+ * charged. The sum is kept as lines change, so a call about one bid costs the same however many there are.
+ */
+final class Holdings {
+    private final Words listing;
+    private final Map<LineId, Long> depositCents = new HashMap<>();
+    private final Map<String, Long> exposureCents = new HashMap<>();
+    private final Set<LineId> unknown = new HashSet<>();
+    private final Set<LineId> changed = new HashSet<>();
+    private BigInteger allCents = BigInteger.ZERO;
+
+    Holdings(Words listing) {
+        this.listing = listing;
+    }
+
+    /** Notes the lines that news of the word may change. */
+    void touch(Word word) {
+        if (word.isCommit()) {
+            touchAll();
+            return;
+        }
+        changed.add(word.id);
+        if (word.sweeps()) {
+            listing.on(word.id.lot()).keySet().forEach(line -> changed.add(new LineId(word.id.lot(), line)));
+        }
+    }
+
+    void touchAll() {
+        changed.addAll(depositCents.keySet());
+    }
+
+    BigInteger cents() {
+        boolean hasLimit = listing.hasLimit();
+        changed.forEach(id -> hold(depositCents, id, hasLimit ? 0 : depositCents(id)));
+        if (hasLimit) {
+            changed.forEach(unknown::remove);
+            changed.stream().filter(this::mayHaveUnreadableBid).forEach(unknown::add);
+            changed.stream().map(LineId::lot).distinct().toList().parallelStream()
+                    .map(lot -> Map.entry(lot, exposureCents(lot)))
+                    .toList()
+                    .forEach(lot -> hold(exposureCents, lot.getKey(), lot.getValue()));
+        }
+        changed.clear();
+        return allCents;
+    }
+
+    /** Under a credit limit, the lines that {@link #cents} leaves out, since the folder cannot read their amounts. */
+    Set<LineId> unknown() {
+        var _ = cents();
+        return unknown;
+    }
+
+    /** The most that the line can hold, whichever of its entries in doubt arrive. */
+    long depositCents(LineId id) {
+        return possibleTops(id).stream().mapToLong(word -> word.deposit.cents()).max().orElse(0);
+    }
+
+    /**
+     * How much more is held once the drafts count.
+     *
+     * @param net whether what one frees may pay for another. It may not if the close can fall between them
+     */
+    BigInteger rise(Collection<Draft> drafts, boolean net) {
+        LongStream rises = listing.hasLimit()
+                ? exposureRises(drafts)
+                : drafts.stream().mapToLong(draft -> draft.deposit().cents() - depositCents(draft.id()));
+        return rises.mapToObj(cents -> BigInteger.valueOf(net ? cents : Math.max(0, cents)))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    private LongStream exposureRises(Collection<Draft> drafts) {
+        Map<String, Map<Line, Optional<Ask>>> byLot = new HashMap<>();
+        drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), lot -> highestAsks(lot, _ -> true))
+                .put(draft.id().line(), draft.amount()));
+        return byLot.entrySet().parallelStream()
+                .mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue()) - exposureCents(lot.getKey()));
+    }
+
+    /** Of the bids that are known to stand, or of those that stand if all entries in doubt arrive, whichever is more. */
+    private long exposureCents(String lot) {
+        return Math.max(exposureCents(lot, highestAsks(lot, Word::isProven)), exposureCents(lot, highestAsks(lot, _ -> true)));
+    }
+
+    /** By the tally's own function. */
+    private long exposureCents(String lot, Map<Line, Optional<Ask>> lines) {
+        List<Ask> bids = lines.values().stream().flatMap(Optional::stream).toList();
+        Asks asks = new Asks(
+                bids.stream().mapToLong(ask -> ask.price().cents()).toArray(),
+                bids.stream().mapToInt(ask -> ask.quantity().orElse(1)).toArray());
+        Terms terms = listing.terms().orElseThrow();
+        return CreditLimit.judge(Money.MAX, asks, new int[bids.size()], _ -> terms.delivery(lot)).exposureCents();
+    }
+
+    private boolean mayHaveUnreadableBid(LineId id) {
+        return possibleTops(id).stream().anyMatch(word -> !word.isWithdrawal() && word.amount.isEmpty());
+    }
+
+    private List<Word> possibleTops(LineId id) {
+        List<Word> tops = new ArrayList<>(1);
+        for (Word word : listing.on(id.lot()).getOrDefault(id.line(), List.of())) {
+            if (!word.isVoided() && !word.hasFailed()) {
+                tops.add(word);
+                if (word.isProven() && !(word.scope() instanceof Scope.Conditional)) {
+                    break;
+                }
+            }
+        }
+        return tops;
+    }
+
+    /** What each of the lot's lines asks for, by the highest of these words that can count. */
+    private Map<Line, Optional<Ask>> highestAsks(String lot, Predicate<Word> these) {
+        Map<Line, Optional<Ask>> asks = new HashMap<>();
+        listing.on(lot).forEach((line, words) -> words.stream()
+                .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
+                .findFirst()
+                .ifPresent(word -> asks.put(line, word.amount)));
+        return asks;
+    }
+
+    private <K> void hold(Map<K, Long> parts, K part, long cents) {
+        long before = Objects.requireNonNullElse(parts.put(part, cents), 0L);
+        allCents = allCents.add(BigInteger.valueOf(cents - before));
+    }
+
+}
