@@ -67,6 +67,14 @@ The cause was that a withdrawal remembered which bid it meant, and a new price o
 We had feared the deposit. The new entry takes the found bid's if that is lower and covers the price, and otherwise the one that the command checked, as a change on its own line does.
 A bid with no reference is followed only to its lot's sole bid, from a book or with the same words. In any other case the list says that the change does not count.
 
+## The second hour
+
+| fault | meant | charged | rule now |
+| --- | --- | --- | --- |
+| A machine that lacked the references' text set its own list as the book, which stripped them. Changes by reference then found nothing | 160 | 1,710 | A row with a line and no reference keeps its line's. A change whose reference a book dropped is told that a bid stands |
+
+We did not let a row with neither keep a reference, since the line that such a row gets is chance.
+
 ## What was not tried
 
 An overload, liars and the desk's page were not tried. Faults were still turning up at the end, so the hour does not show that none is left.

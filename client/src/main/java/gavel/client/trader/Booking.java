@@ -180,14 +180,15 @@ final class Booking {
         planner.depositFor(wish).ifPresent(deposit -> {
             Optional<Ask> ask = Optional.of(wish.ask());
             Optional<Word> same = line.firm().filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit));
+            String reference = planner.namesake(wish).map(view::reference).orElse(wish.reference());
             // An unchanged row is sealed too, to override an earlier change that no read shows yet.
-            stage(line, ask, deposit, marks[row], wish.reference());
+            stage(line, ask, deposit, marks[row], reference);
             Action action =
                     same.isPresent() ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
             List<Slip> slips = same.isPresent() ? List.of() : planner.slips(wish, deposit);
             steps.put(
                     row,
-                    () -> Planner.step(action, line, wish.reference(), ask, deposit, slips)
+                    () -> Planner.step(action, line, reference, ask, deposit, slips)
                             .placedBeside(List.of(), action != Action.PLACE));
         });
     }
@@ -220,8 +221,10 @@ final class Booking {
                         .collect(Collectors.toSet());
         for (int row : rows) {
             String reference = wishes.get(row).reference();
-            marks[row] = planner.mark(lot, reference);
-            if (!carried.isEmpty()) {
+            marks[row] = planner.namesake(wishes.get(row))
+                    .map(bid -> bid.mark)
+                    .orElseGet(() -> planner.mark(lot, reference));
+            if (!carried.isEmpty() && !reference.isEmpty()) {
                 view.marks(lot, reference).stream().filter(carried::contains).forEach(mark -> marks[row] = mark);
             }
         }

@@ -95,7 +95,8 @@ final class Carrying {
             unfinished(
                     cancelled,
                     word -> !planned.contains(word.id)
-                            && deposit(word).cents() <= view.present().holdings().depositCents(word.id));
+                            && deposit(word).cents()
+                                    <= view.present().holdings().depositCents(word.id));
         }
     }
 

@@ -88,6 +88,9 @@ final class Changing {
             if (finder.find(name, Set.of()).lines().stream().anyMatch(LineView::isLive)) {
                 return mistake(name, NAMED_TWICE);
             }
+            if (found.lines().isEmpty() && found.former().stream().anyMatch(Changing::isRenamed)) {
+                return mistake(name, renamed(name));
+            }
             return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
@@ -225,7 +228,20 @@ final class Changing {
     /** The bid is gone, and a new one has its line. That must count, or the old one may still stand. */
     private Step passOver(BidName name, LineView line) {
         line.top().filter(view::counts).ifPresent(planner::send);
-        return Planner.step(Action.PASS_OVER, line, name.reference(), Optional.empty(), Money.ZERO, List.of());
+        Step step = Planner.step(Action.PASS_OVER, line, name.reference(), Optional.empty(), Money.ZERO, List.of());
+        return isRenamed(line) ? step.leftOut(Optional.of(renamed(name))) : step;
+    }
+
+    /** Whether a bid with no reference has taken another's place directly. The trader may think of the two as one. */
+    private static boolean isRenamed(LineView line) {
+        return line.isWanted()
+                && line.top().orElseThrow().mark == Entries.NO_MARK
+                && line.below(line.ofPresentBid().getLast()).limit(1).anyMatch(earlier -> !earlier.isWithdrawal());
+    }
+
+    private static String renamed(BidName name) {
+        return "a bid with no reference stands in place of the bid with " + name.describe()
+                + ": name it by its lot and line";
     }
 
     private Optional<LineView> only(BidName name, List<LineView> lines) {

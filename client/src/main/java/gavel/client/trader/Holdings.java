@@ -1,38 +1,20 @@
 package gavel.client.trader;
 
-import gavel.client.legacy.OldBids;
-import gavel.client.legacy.OldEntry;
-import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.api.Reason;
-import gavel.protocol.api.SlotPrefixes;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Scope;
-import gavel.protocol.lane.CertifiedHeader;
-import gavel.protocol.lane.Rank;
-import gavel.protocol.lane.Receipt;
 import gavel.protocol.market.Asks;
 import gavel.protocol.market.CreditLimit;
-import gavel.protocol.tally.Status;
-import gavel.wire.Digest;
-import gavel.wire.Domain;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -91,7 +73,10 @@ final class Holdings {
 
     /** The most that the line can hold, whichever of its entries in doubt arrive. */
     long depositCents(LineId id) {
-        return possibleTops(id).stream().mapToLong(word -> word.deposit.cents()).max().orElse(0);
+        return possibleTops(id).stream()
+                .mapToLong(word -> word.deposit.cents())
+                .max()
+                .orElse(0);
     }
 
     /**
@@ -117,7 +102,8 @@ final class Holdings {
 
     /** Of the bids that are known to stand, or of those that stand if all entries in doubt arrive, whichever is more. */
     private long exposureCents(String lot) {
-        return Math.max(exposureCents(lot, highestAsks(lot, Word::isProven)), exposureCents(lot, highestAsks(lot, _ -> true)));
+        return Math.max(
+                exposureCents(lot, highestAsks(lot, Word::isProven)), exposureCents(lot, highestAsks(lot, _ -> true)));
     }
 
     /** By the tally's own function. */
@@ -127,7 +113,8 @@ final class Holdings {
                 bids.stream().mapToLong(ask -> ask.price().cents()).toArray(),
                 bids.stream().mapToInt(ask -> ask.quantity().orElse(1)).toArray());
         Terms terms = listing.terms().orElseThrow();
-        return CreditLimit.judge(Money.MAX, asks, new int[bids.size()], _ -> terms.delivery(lot)).exposureCents();
+        return CreditLimit.judge(Money.MAX, asks, new int[bids.size()], _ -> terms.delivery(lot))
+                .exposureCents();
     }
 
     private boolean mayHaveUnreadableBid(LineId id) {
@@ -150,10 +137,11 @@ final class Holdings {
     /** What each of the lot's lines asks for, by the highest of these words that can count. */
     private Map<Line, Optional<Ask>> highestAsks(String lot, Predicate<Word> these) {
         Map<Line, Optional<Ask>> asks = new HashMap<>();
-        listing.on(lot).forEach((line, words) -> words.stream()
-                .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
-                .findFirst()
-                .ifPresent(word -> asks.put(line, word.amount)));
+        listing.on(lot)
+                .forEach((line, words) -> words.stream()
+                        .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
+                        .findFirst()
+                        .ifPresent(word -> asks.put(line, word.amount)));
         return asks;
     }
 
@@ -161,5 +149,4 @@ final class Holdings {
         long before = Objects.requireNonNullElse(parts.put(part, cents), 0L);
         allCents = allCents.add(BigInteger.valueOf(cents - before));
     }
-
 }

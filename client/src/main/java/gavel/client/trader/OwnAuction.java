@@ -177,7 +177,8 @@ final class OwnAuction {
         Funds funds = funds(reading, Optional.empty());
         Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded());
         List<String> alerts = new ArrayList<>(moreAlerts);
-        excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft).ifPresent(alerts::add);
+        excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft)
+                .ifPresent(alerts::add);
         if (funds.holdsMore() && !info().hasEnded()) {
             alerts.add(Caveats.UNKNOWN_EXPOSURE);
         }
@@ -206,7 +207,9 @@ final class OwnAuction {
     /** Present under a credit limit, until the auction ends, if the folder can read every amount. */
     Optional<Money> exposure(View view) {
         return Optional.of(view.present().holdings())
-                .filter(held -> view.present().hasLimit() && !info().hasEnded() && held.unknown().isEmpty())
+                .filter(held -> view.present().hasLimit()
+                        && !info().hasEnded()
+                        && held.unknown().isEmpty())
                 .map(held -> Funds.capped(held.cents()));
     }
 

@@ -346,16 +346,11 @@ final class Placing {
                                 "amount",
                                 "this bid has also had another row's amount: keep one of them, or give this one a new reference"));
             }
-            planner.say(
-                    line,
-                    Optional.of(amount),
-                    deposit.orElseThrow(),
-                    planner.mark(lot, wish.reference()),
-                    wish.reference(),
-                    Reach.NOTHING,
-                    rowsLike(wish));
-            Step step = Planner.step(
-                    Action.PLACE, line, wish.reference(), Optional.of(amount), deposit.orElseThrow(), slips);
+            Optional<Word> namesake = planner.namesake(wish);
+            String reference = namesake.map(view::reference).orElse(wish.reference());
+            long mark = namesake.map(bid -> bid.mark).orElseGet(() -> planner.mark(lot, reference));
+            planner.say(line, Optional.of(amount), deposit.get(), mark, reference, Reach.NOTHING, rowsLike(wish));
+            Step step = Planner.step(Action.PLACE, line, reference, Optional.of(amount), deposit.get(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
         }
 
@@ -376,7 +371,8 @@ final class Placing {
         }
 
         private boolean says(Word word, Wish wish) {
-            return word.amount.equals(Optional.of(wish.ask())) && marks(wish).contains(word.mark);
+            return word.amount.equals(Optional.of(wish.ask()))
+                    && (wish.isNamedByLine() || marks(wish).contains(word.mark));
         }
 
         private Set<Long> marks(Wish wish) {

@@ -6,6 +6,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,6 +74,10 @@ final class Planner {
 
     /** Deposits that the request also puts on a far lower amount. They are the trader's own flat ones, and tell nothing. */
     private final Set<Money> flatDeposits = new HashSet<>();
+
+    // By lot, of the request's rows.
+    private final Map<String, List<String>> givenReferences = new HashMap<>();
+    private final Map<String, Set<Long>> givenMarks = new ConcurrentHashMap<>();
 
     private final boolean together;
     private boolean spends;
@@ -244,6 +250,27 @@ final class Planner {
         return setting.secrets().mark(setting.terms().position(lot), reference);
     }
 
+    /**
+     * The bid whose reference a row keeps. A list lacks the references that only another folder has, so a row with a line and no
+     * reference leaves that line's as it is, unless one of the lot's rows takes it.
+     */
+    Optional<Word> namesake(Wish wish) {
+        return Optional.of(wish)
+                .filter(Wish::isNamedByLine)
+                .flatMap(_ -> view.line(new LineId(wish.lot(), Line.parse(wish.line())))
+                        .top())
+                .filter(top -> !top.isWithdrawal() && top.mark != Entries.NO_MARK)
+                .filter(top -> !givenMarks
+                        .computeIfAbsent(wish.lot(), this::givenMarks)
+                        .contains(top.mark));
+    }
+
+    private Set<Long> givenMarks(String lot) {
+        return givenReferences.getOrDefault(lot, List.of()).stream()
+                .flatMap(reference -> view.marks(lot, reference).stream())
+                .collect(Collectors.toSet());
+    }
+
     Optional<String> unlisted(String lot) {
         if (view.present().isWithdrawn(lot)) {
             return Optional.of("the exchange has withdrawn " + lot + " from "
@@ -289,6 +316,11 @@ final class Planner {
             } else {
                 noteDeposit(wish.lot(), wish.ask(), wish.deposit());
                 byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
+                if (!wish.reference().isEmpty()) {
+                    givenReferences
+                            .computeIfAbsent(wish.lot(), _ -> new ArrayList<>())
+                            .add(wish.reference());
+                }
             }
         }
         return byLot;

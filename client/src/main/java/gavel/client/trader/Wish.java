@@ -130,4 +130,8 @@ public record Wish(
         }
         return state;
     }
+
+    boolean isNamedByLine() {
+        return !line.isEmpty() && reference.isEmpty();
+    }
 }

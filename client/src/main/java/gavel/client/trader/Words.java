@@ -16,7 +16,6 @@ import gavel.protocol.lane.Receipt;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -26,11 +25,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that is known of one account in one listing. It is a sum of facts, in any order and however often each comes. */

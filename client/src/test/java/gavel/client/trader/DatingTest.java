@@ -49,7 +49,9 @@ class DatingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no machine can tell a slow answer from a slow question", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "no machine can tell a slow answer from a slow question",
+            withExceptions = AssertionError.class)
     void andAfterOneThatIsNewer() {
         changeASecondAfterAHeldOne(Duration.ofMillis(1100));
     }

@@ -378,6 +378,48 @@ class RemaindersTest {
         assertThat(lapsed()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListThatLacksAnotherMachinesReferencesKeepsThem(boolean asBook) {
+        main.send(place(wish("north", 390, "a"), wish("south", 100, "b"), wish("east", 300, "c")));
+        List<Wish> listed = List.of(
+                wish("north", 390, "").onLine("1"),
+                wish("south", 110, "").onLine("1"),
+                wish("east", 300, "").onLine("1"));
+        other.send(asBook ? new Request.Book(listed) : new Request.Place(listed));
+        main.send(withdraw("a"));
+        main.send(replace("b", 50));
+        assertThat(auction.standing()).containsExactly("east 300", "south 50");
+    }
+
+    @Test
+    void unlessAnotherRowTakesOne() {
+        main.send(place(wish("north", 390, "a")));
+        other.send(new Request.Book(List.of(
+                wish("north", 100, "").onLine("1"), wish("north", 390, "a").onLine("2"))));
+        main.send(withdraw("a"));
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void suchAListBringsBackNoBidThatWasWithdrawnSince() {
+        main.send(place(wish("north", 390, "a")));
+        main.send(withdraw("a"));
+        other.send(place(wish("north", 390, "").onLine("1")));
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aChangeByAReferenceThatABookDroppedIsToldThatABidStands() {
+        main.send(place(wish("north", 390, "a")));
+        other.send(new Request.Book(List.of(wish("north", 390, ""))));
+        assertThat(main.send(withdraw("a")).getFirst().why().orElseThrow()).contains("stands in place of");
+        assertThat(main.plan(replace("a", 50), Consent.NONE).mistakes())
+                .singleElement()
+                .asString()
+                .contains("stands in place of");
+    }
+
     private List<Word> lapsed() {
         return Dating.lapsed(main.setting(Way.CONFIRMED).view()).toList();
     }
