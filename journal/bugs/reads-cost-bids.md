@@ -104,6 +104,14 @@ Nine more connections for each reader are 18% more than the day's 200,000, but t
 The first costs places: if all 40,000 traders read, a validator holds about 27,000 connections, for which it needs 1.1 GiB of free heap. The second doubles a read's wait when its spares are silent too.
 **Neither has run on separate machines**, so it is not known how many of the 162 bids they save.
 
+Small days showed no gain. Seven cold validators and the load filled four cores (`--validators 7 --scale 0.005 --seconds 70 --seed 4411 --reading-programs 50`, with `--own-connections`).
+With seven, two spares are everyone, so only the first change could have shown. At `--scale 0.03` the old code missed 12,656 bids there and broke `progress` 6,406 times, which was not traced.
+
+| version, run in turn | connections opened | rush wait, s | missed bids |
+| --- | --- | --- | --- |
+| before | 1,631; 1,248; 1,303 | 17.8; 2.4; 4.1 | 184; 0; 0 |
+| after | 1,470; 1,273 | 17.8; 5.3 | 34; 0 |
+
 ## What is left
 
 - **On a full machine, reads still cost some bids of the last 650 ms.** In the run with programs, making the reads took up to 4 of the 32 cores. Their packets
