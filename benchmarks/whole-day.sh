@@ -26,7 +26,8 @@ validators=$!
 ./gavel rehearse load "$work/plan" --slice 0 --out "$work/reports" >"$work/load.log" 2>&1 &
 load=$!
 await_ready "$work/load.log" $load
-./gavel rehearse list "$work/plan" >&2
+close=$(./gavel rehearse list "$work/plan" | tail -n 1)
+"$(dirname "$0")/last-seconds.py" "$close" $validators $load >&2
 wait $load || cat "$work/load.log" >&2
 
 if $audit; then
