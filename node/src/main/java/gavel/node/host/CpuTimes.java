@@ -39,6 +39,11 @@ final class CpuTimes {
         return SYSTEM.getProcessCpuTime();
     }
 
+    /** How many cores the process may run on. It is 0 before the first measurement, and where the kernel does not say. */
+    int allowedCores() {
+        return allowed.size();
+    }
+
     boolean isOlderThan(long periodNs, long nowNs) {
         return nowNs >= last.atNs + periodNs;
     }

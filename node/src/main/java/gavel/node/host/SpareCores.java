@@ -27,7 +27,9 @@ final class SpareCores {
     int jobs(long nowNs) {
         if (times.isOlderThan(PERIOD_NS, nowNs)) {
             CpuTimes.Use use = times.measure(nowNs);
-            double error = Math.min(use.idle(), cores - use.own()) - IDLE * cores;
+            // Its neighbours see the same idle cores, and would fill the machine if each counted on them all.
+            double idle = use.idle() * cores / Math.max(cores, times.allowedCores());
+            double error = Math.min(idle, cores - use.own()) - IDLE * cores;
             jobs = Math.clamp(jobs + error / 2, 0, cores);
         }
         return (int) Math.round(jobs);

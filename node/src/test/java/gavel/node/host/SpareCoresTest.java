@@ -49,6 +49,26 @@ class SpareCoresTest {
         return total / 100.0;
     }
 
+    /** Each of 21 processes has four workers. The machine has 32 cores, of which receipts use 28. */
+    @Test
+    void processesOnOneMachineDoNotEachTakeItsIdleCores() throws IOException {
+        Files.writeString(
+                Files.createDirectory(folder.resolve("self")).resolve("status"), "Cpus_allowed_list:\t0-31\n");
+        SpareCores each = new SpareCores(new CpuTimes(folder, () -> ownNs), 4);
+        long idle = 1;
+        int jobs = 0;
+        int total = 0;
+        for (int second = 1; second <= 150; second++) {
+            int used = Math.min(32, 28 + 21 * jobs);
+            ownNs += used * 1_000_000_000L / 21;
+            idle += 100L * (32 - used);
+            Files.writeString(folder.resolve("stat"), "cpu  0\ncpu0 0 0 0 %d 0\n".formatted(idle));
+            jobs = each.jobs(second * 1_000_000_000L);
+            total += second > 50 ? jobs : 0;
+        }
+        assertThat(total).isZero();
+    }
+
     @Test
     void nothingIsHeldBackWhereTheKernelDoesNotSay() {
         assertThat(new SpareCores(new CpuTimes(folder.resolve("absent"), () -> 0), 4).jobs(0))
