@@ -40,6 +40,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The control log](control-log.md) | our own agreement, with locks, because it must run on 14 of 21 |
 | [The finer rules](finer-rules.md) | what the manual leaves out of the protocol and the store, with the reasons |
 | [The finer limits](finer-limits.md) | the bounds on hostile peers and clients, and the opening's waits, which the manual leaves out |
+| [The finer rules of room](finer-room.md) | the exact shares of a shard, which the manual leaves out |
 | [The exchange's orders](exchange-orders.md) | reads reflect confirmed orders, and validators hold a cancellation without a quorum |
 | [The tally](tally.md) | pages are hashed before the amounts, and rows are stored after the result |
 | [Refilling](refill.md) | a new disk opens each settled auction again |
@@ -103,6 +104,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Two shards](two-shards.md) | the scripts for a thousand machines, tried on fifty |
 | [The tail of the rush](the-tail.md) | four causes of slow bursts, and the guesses that lost |
 | [Figures before 4.0.0](figures-before-4.md) | the days of 1.2.0, 2.0.0 and 3.0.0 |
+| [Figures of the parts before 4.0.0](figures-of-parts.md) | readers, the arithmetic, the audit, the board and single commands |
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
 | [The test suite's time](test-suite-time.md) | how the tests are spread over the cores |

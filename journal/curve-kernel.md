@@ -1,7 +1,7 @@
 # The curve kernel: a point in each lane
 
 Times are from one AMD EPYC (family 26) with AVX-512 and Temurin 25, shared with other work. Each is the fastest call of
-a run, and figures that are compared come from the same minute. The current ones are in `docs/performance.md`, and
+a run, and figures that are compared come from the same minute. Later ones are in [the figures of the parts](figures-of-parts.md#curve-arithmetic), and
 [a later pass](cheaper-arithmetic.md) changed several of the methods described here. On 512-bit vectors, [five longs](wide-limbs.md) have since replaced the six doubles.
 
 ## The problem

@@ -164,3 +164,19 @@ and the table has its first and its third.
 
 A program's first call with new bids or from many threads misses its target, and so does the command line. In one run of 2.0.0 the desk's
 withdrawals stalled until the close. A count of the rooms shows that they had used up the account's room, of which 3.0.0 keeps a part for changes. So two rows have only two runs. In those two, every bid was also checked against the result.
+
+## Shards of one-core machines
+
+These runs were of 2.0.0, with 21 validators on at most 8 shards and 176 machines. Each row is one run, with every answer checked and every promise held. Bold figures miss their targets.
+The first row is about what each of 40 shards would carry of the standard day.
+
+| bids | in the last second | shards | median wait | rush wait | missed | results | targets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 37,500, in 40 s | 3,300 | 1 | 119 ms | 325 ms | 0 | 1.5 s | |
+| 375,000 | 13,000 | 1 | 135 ms | 539 ms | 0 | 5.5 s | |
+| 1,500,000 | 53,000 | 4 | 141 ms | **522 ms** | 0 | **6.4 s** | 250 ms, 0, 3.5 s |
+| 1,500,000 | 53,000 | 8 | 134 ms | 465 ms | 0 | 4.9 s | |
+
+The machines were virtual, with one AMD EPYC core (family 26, AVX-512) and 4 GB, and a 20 ms round trip between any two. Validators ran with
+`-Xmx2300m`, and accounts shared connections. In the rush the kernel and the tunnels between the machines took about a third of each core. The
+rows for one shard are from slightly earlier code than the rest. On 8 shards, the quickest had combined its cut after 1.5 s and the slowest, which was the first, after 3.2.

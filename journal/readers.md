@@ -53,7 +53,7 @@ So the crowd now practises before the close, on the listing and on a made-up res
 a quarter of the cores and its heap in advance. Each reader still verifies its own certificate and paths. The crowd also stays
 connected until the 5 s are over, since one process's hanging up slowed the rest. On the validators' side, the practice
 auctions now have readers who wait and ask for many lots. I changed these together and cannot say what each gave (cfcf780, 71121b7). Three runs
-on a busy machine served 100, 94 and 100% in time ([performance](../docs/performance.md#readers-at-the-close)).
+on a busy machine served 100, 94 and 100% in time ([the figures](figures-of-parts.md#readers-at-the-close)).
 
 ## A day's rows in 80 s
 
