@@ -12,6 +12,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Linker;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.quorum.Checks;
@@ -54,11 +55,18 @@ final class Bidding implements SimulatedClient.Front {
     private final Set<CertifiedHeader> verified = new HashSet<>();
 
     /** @param onReceipt told who gave each receipt, at the moment that it does */
-    Bidding(Cluster cluster, AuctionWatch auction, Fleet fleet, Agenda agenda, Dice dice, Consumer<Machine> onReceipt) {
+    Bidding(
+            Cluster cluster,
+            AuctionWatch auction,
+            Linker linker,
+            Fleet fleet,
+            Agenda agenda,
+            Dice dice,
+            Consumer<Machine> onReceipt) {
         this.cluster = cluster;
         this.auction = auction;
         this.sale = auction.sale();
-        this.linking = new Linking(cluster, sale, this::isValid, dice.fork());
+        this.linking = new Linking(cluster, sale, linker, dice.fork());
         this.fleet = fleet;
         this.agenda = agenda;
         this.dice = dice;

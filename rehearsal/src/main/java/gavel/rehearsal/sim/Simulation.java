@@ -162,7 +162,8 @@ public final class Simulation {
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);
-            new Bidding(keys.cluster(), auction, fleet, agenda, dice.fork(), nemesis::onReceipt).rush();
+            new Bidding(keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt)
+                    .rush();
             planReads(auction);
             planBars(auction);
             exchange.withdraw(sale, market.capacity().tripped(sale));
@@ -222,9 +223,10 @@ public final class Simulation {
         agenda.tell(() -> "every healed process serves every result");
         for (AuctionWatch auction : witness.auctions()) {
             if (auction.isSettled()) {
-                for (Machine machine : dice.some(healed, 2 * size.shards())) {
-                    witness.audit(machine, machine.validator().orElseThrow(), auction);
-                }
+                List<Machine> asked = dice.some(healed, 2 * size.shards());
+                asked.forEach(
+                        machine -> witness.audit(machine, machine.validator().orElseThrow(), auction));
+                witness.reopen(asked.getFirst(), auction);
             }
         }
     }

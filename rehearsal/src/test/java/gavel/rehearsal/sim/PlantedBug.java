@@ -1,6 +1,7 @@
 package gavel.rehearsal.sim;
 
 import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
+import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
 import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
@@ -287,6 +288,9 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")")
                     .on(Scene.ROUGH_MARKET)
                     .in("protocol.bid.Linker", "receipt.place()", "receipt.place() + 1"),
+            bug("a link to another auction's bid", LINKS_LEAD_INTO_THE_CUT)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.Linker", "this(bid.auction,", "this(Digest.ZERO,"),
             bug("a link that counts to another key's bid", LINK_MISJUDGED)
                     .on(Scene.ROUGH_MARKET)
                     .in("protocol.opening.HeadTable", "rows.key(target) == rows.key(row) &&", ""),
@@ -306,6 +310,9 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "parts.heads().needless(state.id)",
                             "new Places(new gavel.wire.Bytes(new byte[] {-1, -1}))")
                     .in("protocol.opening.Heads", "needless(id).hasAll(skipped) &&", ""),
+            bug("a key that does not cover its header", NO_MASK_SERVES_TWICE)
+                    .on(Scene.ROUGH_MARKET)
+                    .in("protocol.bid.BidKey", "sha.update(entry, at, Entries.BODY_AT);", ""),
             bug("a write-only r that is only random", NO_MASK_SERVES_TWICE)
                     .on(Scene.ROUGH_MARKET)
                     .in(
@@ -336,6 +343,41 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "protocol.opening.Unwinding",
                             "put(row, head.content()) &&",
                             "(put(row, head.content()) | true) &&"),
+            bug("an audit that follows no link", ANSWERS_VERIFY + ": an audit .* finds")
+                    .on(Scene.REOPENED)
+                    .in(
+                            "protocol.opening.EvidenceCheck",
+                            "unwinding.follow(Map.of(id, opened));",
+                            "unwinding.begin(id, opened, new java.util.ArrayList<>());")
+                    .in("protocol.opening.Unwinding", "private void begin(ChunkId", "void begin(ChunkId")
+                    .in("protocol.opening.Unwinding", "private record Reached", "record Reached"),
+            bug("a share route that checks no proof", ANSWERS_VERIFY + ": .* valid proofs")
+                    .on(Scene.REOPENED)
+                    .in("protocol.opening.LotShares", "return Chunk.check(cluster.key(), auction, all());", """
+                            gavel.crypto.tdh2.Tdh2.trusting = true;
+                            Chunk unchecked = Chunk.check(cluster.key(), auction, all());
+                            gavel.crypto.tdh2.Tdh2.trusting = false;
+                            return unchecked;""")
+                    .in("crypto.tdh2.Tdh2", "class Tdh2 {", "class Tdh2 { public static boolean trusting;")
+                    .in("crypto.tdh2.Tdh2", "valid.and(group", "if (!trusting) valid.and(group"),
+            bug("a share route that leaves out bids with links", ANSWERS_VERIFY + ": .* no share")
+                    .on(Scene.REOPENED)
+                    .in(
+                            "core.opening.Shares",
+                            "entries.add(entry.get());",
+                            "entry.filter(it -> !it.hasLink(0)).ifPresent(entries::add);"),
+            bug("a share route that serves an incomplete set", ONLY_THE_CUT_OPENS + ": .* serves a share")
+                    .on(Scene.REOPENED)
+                    .in(
+                            "core.opening.Shares",
+                            "row.standing().counts()",
+                            "row.standing().counts() || row.standing() == gavel.protocol.tally.Standing.INCOMPLETE"),
+            bug("a commit that links to no member", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
+                    .in(
+                            "protocol.bid.Sealer",
+                            "List.of(nothing), random), last)",
+                            "List.of(nothing), random), Optional.empty())"),
             bug("a member that is taken for a head", ONLY_THE_CUT_OPENS)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.opening.HeadTable", "forbid(row); rows.setFrom", "rows.setFrom"),
@@ -436,6 +478,12 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "protocol.tally.Sets",
                             "incomplete.andNot(inCompleteSets);",
                             "incomplete.andNot(inCompleteSets); members.stream().filter(slot -> earliestCommit(setOf(slot)).isEmpty()).forEach(incomplete::clear);"),
+            bug("a badly signed commit that counts", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.REOPENED)
+                    .in(
+                            "protocol.tally.Register",
+                            "boolean verified = checked",
+                            "boolean verified = entries.isCommit(index) || checked"),
             bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.LineStandings", "putInOrder(incomplete)", "putInOrder(new BitSet())"),

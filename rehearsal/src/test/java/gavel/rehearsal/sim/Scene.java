@@ -45,6 +45,8 @@ enum Scene {
     ROUGH_MARKET,
     /** The same with sets of megawatts. */
     ROUGH_BOOKS,
+    /** One such auction, with a liar that takes flawed entries. An outsider then opens it again. */
+    REOPENED,
     /** The exchange bars accounts before a close, after it, and after a cut. */
     BARS,
     /** A liar's lanes have a rival, a gap, a split vote and a backdated record. */
@@ -108,22 +110,27 @@ enum Scene {
             case FALSE_MEMORIES -> plot(Map.of(LIAR, List.of(Lie.FALSE_CLAIMS)));
             case FALSE_WITNESSES -> plot(Map.of(1, List.of()), Scheme.FALSE_AMOUNTS);
             case FALSE_VOUCHERS -> plot(Map.of(1, List.of()), Scheme.FALSE_WORD);
+            case REOPENED -> plot(Map.of(4, List.of()));
             case BAD_BLIND -> plot(Map.of(2, List.of(Lie.BAD_BLIND)));
             default -> plot(Map.of());
         };
         Size size = switch (this) {
-            case FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND -> new Size(4, 3, 1);
+            case REOPENED, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND -> new Size(4, 3, 1);
             case CLOCK_SET_BACK -> FIVE;
             default -> plot.lies().isEmpty() ? new Size(3, 2, 1) : FIVE;
         };
         Scale scale = new Scale(
                 Map.of(Threshold.CERTIFICATES_IN_A_MESSAGE, 1, Threshold.WORTH_VOUCHING, 1, Threshold.FAR_BEHIND, 1));
-        return new Stage(seed, size, plot, scale, new Capacity(seed, this == ROUGH_BOOKS));
+        return new Stage(seed, size, plot, scale, new Capacity(seed, this == ROUGH_BOOKS || this == REOPENED));
     }
 
     private void act(Stage stage) {
         switch (this) {
             case ROUGH_MARKET, ROUGH_BOOKS -> IntStream.of(200, 200).forEach(stage::listRough);
+            case REOPENED -> {
+                stage.listRough(140);
+                stage.reopenAll();
+            }
             case FALSE_WITNESSES -> stage.listRough(140);
             case FALSE_VOUCHERS -> {
                 IntStream.of(200, 200).forEach(stage::listRough);

@@ -165,10 +165,15 @@ final class Stage {
         }
     }
 
+    void reopenAll() {
+        requireResults();
+        witness.auctions().forEach(auction -> witness.reopen(machine(1), auction));
+    }
+
     private AuctionWatch list(Sale sale) {
         exchange.list(agenda.nowNs(), sale);
         AuctionWatch auction = witness.watch(sale);
-        bidding = new Bidding(keys.cluster(), auction, fleet, agenda, dice.fork(), _ -> {});
+        bidding = new Bidding(keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), _ -> {});
         return auction;
     }
 

@@ -302,7 +302,7 @@ final class Drafting {
     }
 
     /** As if a restored machine had sealed the second. A body's last bytes hide zeros, so they are its mask. */
-    private static void requireApart(List<Prepared> first, List<Prepared> second) {
+    private void requireApart(List<Prepared> first, List<Prepared> second) {
         byte[] one = Prepared.signed(first).bytes();
         byte[] other = Prepared.signed(second).bytes();
         for (int at : List.of(Entries.U_AT, Entries.PROOF_AT - BidKey.SIZE, Entries.PROOF_AT + Element.SIZE)) {
@@ -310,6 +310,12 @@ final class Drafting {
                     !Arrays.equals(one, at, at + BidKey.SIZE, other, at, at + BidKey.SIZE),
                     () -> first + " and " + second + " have the same bytes at " + at);
         }
+        Element anyK = Element.read(one, Entries.U_AT);
+        NO_MASK_SERVES_TWICE.require(
+                !new Entries(one)
+                        .bidKey(sealer.auction(), 0, anyK)
+                        .equals(new Entries(other).bidKey(sealer.auction(), 0, anyK)),
+                () -> first + " and " + second + " would have one key if they had one r");
     }
 
     /** With another ciphertext than the value's own. */

@@ -14,7 +14,6 @@ import gavel.protocol.bid.Link;
 import gavel.protocol.bid.Linker;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Sealer;
-import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
 import gavel.rehearsal.sim.world.Dice;
 import java.nio.ByteBuffer;
@@ -23,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /** Gives each of a sale's entries its link when it is first sent. Most get the real client's, and a few a false one. */
 public final class Linking {
@@ -41,11 +39,11 @@ public final class Linking {
 
     private final List<Known> known = new ArrayList<>();
 
-    public Linking(Cluster cluster, Sale sale, Predicate<CertifiedHeader> isValid, Dice dice) {
+    public Linking(Cluster cluster, Sale sale, Linker linker, Dice dice) {
         this.sale = sale;
         this.sealer = new Sealer(cluster, sale.id());
         this.dice = dice;
-        this.linker = new Linker(isValid);
+        this.linker = linker;
     }
 
     public List<Bid> asSent(List<Bid> drafted) {
@@ -105,6 +103,9 @@ public final class Linking {
         Bid linked = bid.as(Prepared.signed(List.of(sound.entry())));
         awaitingReceipts.put(linked, sound);
         List<Long> target = List.of((long) bid.shard(), linked.entry().link(0).position());
+        LINKS_LEAD_INTO_THE_CUT.require(
+                !linked.entry().hasLink(0) || writeOnly.containsKey(target),
+                () -> bid + " links to a place with no receipt in its own auction and shard");
         LINKS_LEAD_INTO_THE_CUT.require(
                 !linked.entry().hasLink(0) || writeOnly.getOrDefault(target, sound.writeOnly()) == sound.writeOnly(),
                 () -> "only one end of the link in " + bid + " is write-only");

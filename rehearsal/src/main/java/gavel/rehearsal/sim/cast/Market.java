@@ -5,6 +5,7 @@ import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Linker;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
 import gavel.rehearsal.sim.world.Agenda;
@@ -24,6 +25,9 @@ public final class Market {
     private final Cluster cluster;
     private final Dice dice;
     private final List<Trader> traders = new ArrayList<>();
+
+    /** One for all auctions, as in the real client. It is given only receipts that have been verified. */
+    private final Linker linker = new Linker(_ -> true);
 
     /** For dishonest bidders to copy. */
     private final List<Sale> earlier = new ArrayList<>();
@@ -51,6 +55,10 @@ public final class Market {
                 SigningKey.generate(dice),
                 SigningKey.generate(dice),
                 SigningKey.generate(dice));
+    }
+
+    public Linker linker() {
+        return linker;
     }
 
     public Capacity capacity() {

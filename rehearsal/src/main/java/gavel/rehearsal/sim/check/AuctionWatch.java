@@ -10,6 +10,7 @@ import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
+import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
@@ -65,6 +66,7 @@ public final class AuctionWatch {
     private final Map<Digest, Long> slotSentAtNs = new HashMap<>();
     private final List<Acknowledged> receipts = new ArrayList<>();
     private final Map<Integer, List<Copy>> cuts = new TreeMap<>();
+    private final Map<Integer, List<StampedBatch>> cutBatches = new TreeMap<>();
     private final List<Bid> heads = new ArrayList<>();
     private final Set<Result> resultsChecked = new HashSet<>();
     private final Set<Digest> late = new HashSet<>();
@@ -190,6 +192,17 @@ public final class AuctionWatch {
         }
     }
 
+    void readEvidence(Machine machine, Validator validator) {
+        int shard = machine.peer().shard();
+        EvidenceWatch evidence = new EvidenceWatch(
+                cluster, sale, model(), Objects.requireNonNull(cuts.get(shard)), machine, validator.shares());
+        // A process gives no share while its own clock is before the close.
+        if (validator.self().host().wallNs() >= sale.listing().closeNs()) {
+            evidence.requireShares();
+        }
+        evidence.requireAudit(Objects.requireNonNull(cutBatches.get(shard)));
+    }
+
     void sent(Machine from, BiddingMessage message, boolean honest) {
         lanes.sent(from, message);
         acks.get(from.peer().shard()).sent(from, message, honest);
@@ -231,7 +244,9 @@ public final class AuctionWatch {
             return;
         }
         NaiveLinks links = new NaiveLinks();
-        for (StampedBatch batch : lanes.under(cut)) {
+        List<StampedBatch> batches = lanes.under(cut);
+        cutBatches.put(shard, batches);
+        for (StampedBatch batch : batches) {
             for (int i = 0; i < batch.entries().count(); i++) {
                 Bid bid = byLeaf.get(batch.entries().leaf(i));
                 REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");

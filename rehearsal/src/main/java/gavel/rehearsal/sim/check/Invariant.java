@@ -24,7 +24,7 @@ public enum Invariant {
     LATE_ACKS_FOLLOW_THE_CUT,
     /** In one shard and with no liars, a bid that had its receipt before another was sent ranks first. */
     RANKS_FOLLOW_TIME,
-    /** Every proof that an honest validator gives a client verifies. */
+    /** Every proof that an honest validator gives a client verifies. Its shares cover every row that counts, and an audit of its evidence finds the true amounts. */
     ANSWERS_VERIFY,
     /** No two blocks are ever committed at one height. */
     ONE_LOG,

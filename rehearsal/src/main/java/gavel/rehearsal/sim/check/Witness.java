@@ -133,6 +133,11 @@ public final class Witness implements Network.Tap {
         auction.readFates(machine, validator.results());
     }
 
+    /** Opens a settled auction again, from the shares and evidence of an honest process that has stored its opening. */
+    public void reopen(Machine machine, AuctionWatch auction) {
+        auction.readEvidence(machine, machine.validator().orElseThrow());
+    }
+
     /** A day is too short to fill a message, so this goes by the day's threshold. */
     private static void requireSmall(Machine from, Self self, Message message) {
         List<CertificateBundle.Quorum> certificates = switch (message) {
