@@ -20,6 +20,7 @@ import gavel.core.bidding.Reply;
 import gavel.core.host.Busy;
 import gavel.core.host.Threshold;
 import gavel.core.lane.ShardLimits;
+import gavel.core.message.LaneMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
@@ -113,10 +114,18 @@ class AdmissionTest {
     @Test
     void aLaneWithoutVotesSendsItsClientsElsewhereInTheEnd() {
         Reply reply = bench.submit(bid(1));
-        bench.run(5_000);
+        bench.run(1_500);
+        Entries later = bid(1);
+        Reply behind = bench.submit(later);
+        bench.run(3_400);
+        assertThat(bench.host.take(LaneMessage.Passed.class))
+                .extracting(LaneMessage.Passed::entries)
+                .contains(later);
         assertThat(reply.words()).containsExactly("pending");
         assertThat(bench.submit(bid(1)).words()).containsExactly("busy");
         assertThat(bench.host.busy).isEqualTo(Map.of(Busy.LANE_STALLED, 1));
+        assertThat(behind.words()).containsExactly("pending");
+        assertThat(bench.ownEntries().count()).as("entries in the stalled lane").isOne();
     }
 
     @Test

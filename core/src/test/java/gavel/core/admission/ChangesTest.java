@@ -70,6 +70,22 @@ class ChangesTest {
     }
 
     @Test
+    void bidsThatAnotherValidatorTookCanBeWithdrawnOneByOneWithNoRoomLeft() {
+        Bench bench = small();
+        bench.makeFirm(
+                Batches.first(
+                        Entries.concat(lines().map(line -> bidOn(line, 1, 1)).toList())),
+                5);
+        useUpTheRoom(bench);
+        assertThat(send(bench, lines().map(line -> withdrawal(BIDS + line, 1)))).endsWith("too_many_bids");
+
+        // The others of a quorum take the rest.
+        for (int line = 1; line <= Math.ceilDiv(BIDS, Batches.CLUSTER.quorum()); line++) {
+            assertThat(send(bench, withdrawal(line, 2))).containsExactly("receipt");
+        }
+    }
+
+    @Test
     void withNoRoomLeftAFewLinesThatShowNoBidCanBeWithdrawnAndThenStillEveryBid() {
         Bench bench = small();
         send(bench, lines().map(line -> bidOn(line, 1, 2)));
