@@ -18,4 +18,17 @@ The brake in the last seconds reads the same figures: the idle time of the proce
 **What is not solved.** Voters allow 32,768 entries more than an honest owner takes. On one-core machines, six liars on top of a full overload could so reach about 30 s, by count. Processes that share
 idle cores each count them as their own.
 
+These are the seconds of shares that the limits let 21 validators leave. They are counted at the rate that a process assumes, and not measured, since the simulator gives a job no cost for its entries.
+The cut, the release and the tally come on top.
+
+| each machine | heads a second | an overload | with six liars |
+| --- | --- | --- | --- |
+| one core, AVX2 | 10,000 | 34.4 | 54.1 |
+| one core, AVX-512 | 20,000 | 20.0 | 29.8 |
+| two cores, AVX-512 | 40,000 | 20.0 | 24.9 |
+| four cores, AVX-512 | 80,000 | 20.0 | 22.5 |
+
+The first row is over 20 s with no liars because an owner's part is never under 16,384. For the same reason, taking the liars' margins out of everyone's part would bring the second row only to 27.0.
+Both the margin and that floor would have to follow the rate. That was not built: too small a margin stops an honest owner's withdrawals, so it needs overloads on real one-core machines.
+
 **Tests.** `LivenessTest`, `SwampedOpeningTest`, `SharedCountsTest` and `SpareCoresTest`.

@@ -5,13 +5,24 @@ import static gavel.core.bidding.Batches.bidOn;
 import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.ManualHost;
+import gavel.core.TestCluster;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
+import gavel.core.host.Self;
 import gavel.core.lane.ShardLimits;
+import gavel.core.message.Message;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SwampedOpeningTest {
+    /** With 512-bit vectors. */
+    private static final int HEADS_PER_CORE_SECOND = 20_000;
+
+    /** The cut, the release and the tally need the rest of the 30. */
+    private static final double SECONDS_FOR_SHARES = 27;
+
     private final Bench bench = new Bench();
 
     @Test
@@ -38,5 +49,34 @@ class SwampedOpeningTest {
         bench.lanes.setShared(Map.of());
         bench.runWithPeers(300);
         assertThat(waiting.words()).containsExactly("receipt");
+    }
+
+    @Test
+    void anOverloadLeavesNoMoreThanOneCoreOpensInTimeOrTwoWithSixLiars() {
+        assertThat(secondsOfSharesLeft(1, 0)).isLessThan(SECONDS_FOR_SHARES);
+        assertThat(secondsOfSharesLeft(2, 6)).isLessThan(SECONDS_FOR_SHARES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "voters allow each liar the margin that an honest owner needs, however slow the machines are",
+            withExceptions = AssertionError.class)
+    void anOverloadWithSixLiarsLeavesNoMoreThanOneCoreOpensInTime() {
+        assertThat(secondsOfSharesLeft(1, 6)).isLessThan(SECONDS_FOR_SHARES);
+    }
+
+    /** Of 21 validators, the honest ones have taken all that they will, and the liars all that gets a vote. */
+    private static double secondsOfSharesLeft(int cores, int liars) {
+        int rate = cores * HEADS_PER_CORE_SECOND;
+        Self self = TestCluster.of(21, 14, 1).self(1, new ManualHost());
+        for (int validator = 1; validator <= 21; validator++) {
+            self.liveness().heard(validator);
+            self.liveness()
+                    .heartbeat(validator, new Message.Heartbeat(self.host().wallNs(), true, 0, false, 0, rate));
+        }
+        self.liveness().beat(true, 0, false, 0, _ -> {});
+        double heads =
+                (21 - liars) * ShardLimits.openableInTimePerOwner(self) + liars * ShardLimits.unsharedPerOwner(self);
+        return heads / rate;
     }
 }
