@@ -239,3 +239,16 @@ their first day. The slowest needed ten.
 
 The price is that the test no longer shows that *random* days reach those windows. "A deposit for an overridden bid" also changed the bid's status, which
 another invariant noticed first, so it now leaves that alone. "An unlock before the whole cut is combined" needs slow shares, since a calm day has them all before the log has the unlock.
+
+## Audits, the share route and links across auctions
+
+Three rules had no planted bug, because no day could have shown one. Each auction had a linker of its own, where a client has one for all. Nothing fetched a validator's shares of a lot, and nothing audited its evidence.
+Now a day has one linker, and `EvidenceWatch` opens each settled auction again from one validator.
+
+Its first version failed seed 84100039, and was wrong: that validator's clock had been set back before the close, and a validator rightly gives no share then.
+"A badly signed commit that counts" was not caught on days with no liar, since honest validators refuse forgeries. So its scene has one.
+
+Two parts of the rules of sets still have no planted bug. The cast makes one entry for each place in a set, so rival members and several commits are left to `SetRulesTest`.
+And the client's wait for every member's receipt is in code that the simulator does not run, so it is left to the histories in `books.txt`.
+
+Seeds 84000001 to 84020000 all passed: the first 18,000 on aa9cca7f, and the last 2,000 on be663242 with these checks.
