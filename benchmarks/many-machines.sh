@@ -63,12 +63,19 @@ list() { $gavel rehearse list "$1" --day "${@:2}"; }
 
 await() {
   [[ -n $(slice) ]] || return 0
-  until [[ -f $out/$(named "$1" "slice-$(slice).json") ]]; do
+  until figures "$1"; do
     require_alive
     sleep 1
   done
-  sleep 1
-  grep 'rush wait' "$out/part.log" | tail -n 1
+}
+
+# The log gets a line after each report. A day that failed has neither.
+figures() {
+  local day reports=0
+  for ((day = 1; day <= $1; day++)); do
+    if [[ -f $out/$(named "$day" "slice-$(slice).json") ]]; then ((++reports)); elif ((day == $1)); then return 1; fi
+  done
+  grep 'rush wait' "$out/part.log" | sed -n "${reports}p" | grep .
 }
 
 merge() {
