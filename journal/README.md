@@ -93,7 +93,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | **Measuring** | |
 | [The baseline](baseline.md) | 67b531d, the first commit that ran a whole day |
 | [The figures before ticks](figures-before-ticks.md) | what releases 1.0.0 to 1.2.0 measured |
-| [A thousand machines](thousand-machines.md) | the question, the layout, and what would have spoilt a run that has no second try |
+| [A thousand machines](thousand-machines.md) | the question, the layout, what would have spoilt the run, and how 500 machines missed the targets |
 | [The load generator](load-generator.md) | it seals ahead, runs on ZGC, and reports its own lateness |
 | [Checking in slices](checking-in-slices.md) | each load host checks its own accounts |
 | [One machine](one-machine.md) | what limits 21 validators on 32 cores |

@@ -96,3 +96,42 @@ The request for 1,000 was refused: no cluster of more than 500 was available. So
 - Does the fivefold day, which gives each machine the load planned above, meet the targets? It shows the slowest of 19 shards and their fan-in, but not 40.
 
 Each runs calm, and then with 42 validators' processes killed. The victims are named by number, so that the hosts cannot disagree about them.
+
+## What 500 machines did
+
+Each day ran once, at aa9cca7f, with a 20 ms round trip. The log's leader was not necessarily a victim. **None of the 420 validators' machines reported AVX-512**, which the plan's two-shard run had.
+
+| | tenfold, calm | tenfold, kills | fivefold, calm | fivefold, kills |
+| --- | --- | --- | --- | --- |
+| rush wait, ms (targets 400 and 600) | 4,123 | 3,994 | 1,539 | 1,227 |
+| missed (target 0) | 151,457 | 14,955 | 5,446 | 0 |
+| missed, of those due 400 ms or more before the close | 89,437 | 141,665 | 668 | 2,652 |
+| results, s (targets 4 and 8) | 19.5 | 20.1 | 10.1 | 9.2 |
+| CPU per bid, µs | 1,880 | 1,632 | 2,915 | 2,451 |
+| bids passed over, which breaks `progress` | 41 | 57 | 0 | 0 |
+
+Every other promise held. On 527 machines, 1.2.0's tenfold days had 1,755 ms, 628 missed and 13.6 s, and with kills 1,254 ms, 6 and 17.0 s.
+Here a shard had 16% more bids, on other machines. So these runs neither show a regression nor rule one out.
+
+**The broken promise.** On each day the bids passed over came from one load host of shard 5, and were sent in one millisecond, 2.5 and 2.2 s before the close, as far as the reports' examples show.
+That shard was among the two slowest. In the last 6 s the median core had no idle time: 60% went to the process, 25% to the kernel, and 13% was stolen by the host.
+This fits the [known issue of overload](oldest-first.md), in which a bid has no place until it is read. No record of single requests was kept, so that is not proven.
+
+**Where the time went**, in seconds after the close, at each shard's median process:
+
+| step | tenfold, calm | tenfold, kills | fivefold, calm | fivefold, kills |
+| --- | --- | --- | --- | --- |
+| close entry | 0.7 | 0.8 | 0.8 | 0.6 |
+| `rows`, median shard | 7.4 | 6.0 | 4.2 | 2.7 |
+| cut held, median shard | 10.3 | 11.4 | 4.9 | 5.2 |
+| cut held, slowest shard | 13.9 | 15.9 | 6.4 | 6.3 |
+| amounts, median shard | 17.0 | 18.1 | 8.5 | 7.7 |
+| amounts, slowest shard | 17.7 | 18.4 | 9.1 | 8.3 |
+| result, first shard | 19.1 | 19.6 | 9.9 | 8.9 |
+
+The unlock waits for the slowest cut, which cost 3.6 and 4.5 s on the tenfold days, and 1.5 and 1.1 on the fivefold. From the slowest amounts to the result, the tallies and their fan-in took
+1.4 and 1.2 s, and 0.7 on the fivefold days. The largest cost is the median shard's own work, which alone passes the target of 4 s.
+
+**The first days** seem to miss more, but a day with kills counts only bids due 1 s before the close. By the same cutoff the first days missed fewer. They did use 15 and 19% more CPU per bid, and reached `rows` about 1.5 s later.
+I had listed them before every warm-up had ended, and suspected that. But the 415 and 416 warm-ups that logged an end did so over two minutes before the close.
+Code that is first compiled during a real day is a likelier cause, and on the second days a tenth of the processes did no opening. No profile was taken.
