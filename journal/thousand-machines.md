@@ -135,3 +135,6 @@ The unlock waits for the slowest cut, which cost 3.6 and 4.5 s on the tenfold da
 **The first days** seem to miss more, but a day with kills counts only bids due 1 s before the close. By the same cutoff the first days missed fewer. They did use 15 and 19% more CPU per bid, and reached `rows` about 1.5 s later.
 I had listed them before every warm-up had ended, and suspected that. But the 415 and 416 warm-ups that logged an end did so over two minutes before the close.
 Code that is first compiled during a real day is a likelier cause, and on the second days a tenth of the processes did no opening. No profile was taken.
+
+**Not traced.** In the tenfold cluster, two warm-ups of the first shard failed minutes before the day, when a practice validator could not tell that its log was up to date.
+Two of that cluster's logs, and three of the fivefold one's, have no line for the first day's settlement.
