@@ -137,4 +137,4 @@ I had listed them before every warm-up had ended, and suspected that. But the 41
 Code that is first compiled during a real day is a likelier cause, and on the second days a tenth of the processes did no opening. No profile was taken.
 
 **Not traced.** In the tenfold cluster, two warm-ups of the first shard failed minutes before the day, when a practice validator could not tell that its log was up to date.
-Two of that cluster's logs, and three of the fivefold one's, have no line for the first day's settlement.
+On the second fivefold day, a process of the first shard briefly heard only 6 voters 18 s after the close, and another logged its settlement only after 27 s.
