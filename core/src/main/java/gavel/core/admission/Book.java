@@ -306,7 +306,7 @@ public final class Book implements DepositCounter {
         return line != NONE
                 && (lines.top(line).filter(top -> top.deposit() != WITHDRAWN).isPresent()
                         || doubt(line).isPresent()
-                        || lines.staged(line) != NONE);
+                        || stagedCents(line) != WITHDRAWN);
     }
 
     private long heldCents(int line) {
@@ -319,8 +319,9 @@ public final class Book implements DepositCounter {
         return top.isPresent() ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
     }
 
+    /** The largest deposit that waits on the line, or {@code WITHDRAWN} if no bid does. */
     private long stagedCents(int line) {
-        return lines.staged(line) == NONE ? 0 : sets.heldCents(lines.staged(line));
+        return lines.staged(line) == NONE ? WITHDRAWN : sets.heldCents(lines.staged(line));
     }
 
     private Optional<Doubt> doubt(int line) {

@@ -101,6 +101,19 @@ class BookTest {
     }
 
     @Test
+    void aWithdrawalThatWaitsForItsCommitLeavesNoBidToChange() {
+        Sealer.Value withdrawal = Sealer.Value.withdrawal(
+                ACCOUNT, 0, Line.FIRST, new Revision(bidOn(1, 1, 0).revision(0)), Entries.NO_MARK);
+        count(Batches.SEALER.sealSet(List.of(withdrawal), random).members());
+        List<Entries> later = List.of(bidOn(1, 3, 0), withdrawal(1, 3));
+
+        assertThat(later).map(this::kindOf).containsExactly(Book.Kind.BID, Book.Kind.GUARD);
+        assertThat(book.heldCents(KEY)).isZero();
+        count(setOf(2, 0).members());
+        assertThat(later).map(this::kindOf).containsExactly(Book.Kind.CHANGE, Book.Kind.WITHDRAWAL);
+    }
+
+    @Test
     void theCountOfChangesIsUnknownWhileAWithdrawalIsInDoubt() {
         count(bidOn(1, 1, 7));
         Entries withdrawal = withdrawal(1, 2);
