@@ -16,7 +16,7 @@ The other way was to serve the commit's shares and the links down to the member.
 | --- | --- |
 | A write-only or plain bid's r was only random. A restored machine could give two bids one u, so the shares of one opened the other, even in a later auction. A test took that equal u for granted | r now hashes the whole bid too |
 | A proof's nonce hashed the body and not the label. One bid that was sealed for two shards from the same random bytes gave r away | it hashes the label |
-| A confidential page's leaves are sorted by one byte, so a proof shows the order of the few leaves that share it | left: the other leaf is unknown, and may be padding |
+| A confidential page's leaves are sorted by one byte, so a proof shows the order of the few leaves that share it | [since mended](final-check.md) |
 | A witness keeps its answer by a bundle's first chunk. A sender that restarts with other bundles would get a useless one | left, and not reproduced: it can cost only time |
 
 Nothing was found in the check of a bundle's keys, or in abridged Merkle paths.
