@@ -121,6 +121,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The four users' jobs](users-trial.md) | each user's tasks, tried from the manual |
 | [The promises of 4.0.0](promise-check-4.md) | an outside check under faults, which found two wrong answers |
 | [The last outside check](final-check.md) | a small leak in confidential proofs, and a hole in allowances |
+| [The figures of 4.0.0](final-figures.md) | three days of each release were planned, and did not run |
 | [Market days from the manual](market-trial.md) | an outside check of prices, awards, charges and confidential results |
 | [Trying to make a trader pay](making-a-trader-pay.md) | an outside hour with the traders' tools, which found 13 faults |
 | **Designs that ticks and the client's policy replaced** | |
