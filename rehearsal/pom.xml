@@ -4,7 +4,7 @@
   <parent>
     <groupId>gavel</groupId>
     <artifactId>gavel-parent</artifactId>
-    <version>4.0.0</version>
+    <version>5.0.0</version>
   </parent>
   <artifactId>gavel-rehearsal</artifactId>
   <description>Workloads, local clusters, faults, the record checker and the simulator</description>
