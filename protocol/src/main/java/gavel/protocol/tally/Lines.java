@@ -76,8 +76,7 @@ final class Lines implements LineRules.Table {
             int[] downwards = downFrom(last).filter(slot -> !absent.get(slot)).toArray();
             IntSort.sort(downwards, 0, downwards.length, this::overrides);
             for (int i = 0; i < downwards.length; i++) {
-                chain(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE);
-                overridden.set(downwards[i], i > 0);
+                place(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE, i == 0);
             }
         });
     }
@@ -86,14 +85,13 @@ final class Lines implements LineRules.Table {
         return IntStream.iterate(top, slot -> slot != LineRules.NONE, this::below);
     }
 
-    /** Marks the slot as overridden, and gives it another one below it, or none. */
-    void bury(int slot, int next) {
+    /**
+     * Gives the slot another one below it, or none. Never mark one that stands as overridden first: a {@link BitSet} that loses
+     * its highest bit scans down to the next.
+     */
+    void place(int slot, int next, boolean stands) {
         chain(slot, next);
-        overridden.set(slot);
-    }
-
-    void uncover(int slot) {
-        overridden.clear(slot);
+        overridden.set(slot, !stands);
     }
 
     IntStream overridden() {

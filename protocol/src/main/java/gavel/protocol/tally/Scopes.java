@@ -98,10 +98,8 @@ final class Scopes {
         for (int i = 0; i < downwards.length; i++) {
             Precedence sweep = swept.lastBefore(date(downwards[i]));
             boolean isLowest = i + 1 == downwards.length || (sweep != null && sweep.overrides(date(downwards[i + 1])));
-            lines.bury(downwards[i], isLowest ? LineRules.NONE : downwards[i + 1]);
-        }
-        if (downwards.length > 0 && (register.revision(downwards[0]) == 0 || !swept.hasAnyAfter(date(downwards[0])))) {
-            lines.uncover(downwards[0]);
+            boolean stands = i == 0 && (register.revision(downwards[i]) == 0 || !swept.hasAnyAfter(date(downwards[i])));
+            lines.place(downwards[i], isLowest ? LineRules.NONE : downwards[i + 1], stands);
         }
     }
 
@@ -125,7 +123,7 @@ final class Scopes {
             long end = displaces ? register.revision(top) : ended;
             boolean lapses = conditional.get(slot) && (successors.get(slot) ? broken : end) > seen.get(slot, 0);
             if (lapses) {
-                register.lines().bury(slot, LineRules.NONE);
+                register.lines().place(slot, LineRules.NONE, false);
                 lapsed.set(i);
             } else {
                 boolean reprices = top != LineRules.NONE

@@ -33,6 +33,9 @@ final class Sets {
     /** The first column as it was when the set was last checked, or 0. */
     private static final int CHECKED = 2;
 
+    /** Its earliest commit at that check. */
+    private static final int TRIED_COMMIT = 3;
+
     private final Register register;
     private final SlotTable sets;
     private final PagedRows bySlot;
@@ -50,7 +53,7 @@ final class Sets {
 
     Sets(Register register, long salt, PagedRows.Overflow overflow) {
         this.register = register;
-        this.sets = new SlotTable(CHECKED + 1, salt, overflow);
+        this.sets = new SlotTable(TRIED_COMMIT + 1, salt, overflow);
         this.bySlot = new PagedRows(INDEX_AND_HASH + 1, overflow);
         this.hashes = new PagedRows(Digest.SIZE / Long.BYTES, overflow);
     }
@@ -158,7 +161,7 @@ final class Sets {
 
     /** Of a member of a complete set. */
     int commitOf(int member) {
-        return earliestCommit(setOf(member)).orElseThrow();
+        return (int) sets.get(setOf(member), TRIED_COMMIT);
     }
 
     /** The first member of the set that this well-signed commit completes, if it completes one. */
@@ -170,6 +173,7 @@ final class Sets {
     private void check(int set) {
         sets.set(set, CHECKED, sets.get(set, LAST_MEMBER_AND_COMMIT));
         earliestCommit(set).ifPresent(commit -> {
+            sets.set(set, TRIED_COMMIT, commit);
             int[] complete = commit(commit)
                     .members(members(set).toArray(), this::index, register::slot)
                     .orElse(new int[0]);
