@@ -79,7 +79,8 @@ class BoardRoutesTest {
         String path = request.address().replaceFirst("[?].*", "");
         Optional<Object> lie = listed.flatMap(auction -> lie(validator, auction, path));
         // Whoever lies about the time goes on doing so, since the board asks for it more than once.
-        if (lie.isEmpty() || !(path.equals(Urls.STATUS) ? validator == 1 : !liedAbout.contains(path))) {
+        // Validators are asked at once, so the test for being the first and the mark of it must be one step.
+        if (lie.isEmpty() || !(path.equals(Urls.STATUS) ? validator == 1 : liedAbout.add(path))) {
             return true;
         }
         liedAbout.add(path);
