@@ -12,6 +12,7 @@ import gavel.protocol.ledger.Ended;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The balances that only the exchange and their owners may read. */
@@ -60,16 +61,16 @@ final class AccountRoutes {
             request.reply(reply.get());
             return;
         }
-        backend.validator()
-                .whenDepositsAreCounted(counted -> request.guard(() -> {
-                    if (!counted && backend.validator().self().liveness().hasQuorum()) {
-                        throw new Problem(Problem.Kind.NOT_READY, "it has yet to count the latest deposits");
-                    }
-                    if (!counted) {
-                        request.incoming().markWithoutQuorum();
-                    }
-                    request.reply(reply.get());
-                }));
+        Consumer<Boolean> answer = counted -> request.guard(() -> {
+            if (!counted && backend.validator().self().liveness().hasQuorum()) {
+                throw new Problem(Problem.Kind.NOT_READY, "it has yet to count the latest deposits");
+            }
+            if (!counted) {
+                request.incoming().markWithoutQuorum();
+            }
+            request.reply(reply.get());
+        });
+        Backend.change(() -> backend.validator().whenDepositsAreCounted(answer));
     }
 
     private Balance balance(int number) {
@@ -82,7 +83,7 @@ final class AccountRoutes {
         List<AccountInfo.Admission> admissions = new ArrayList<>();
         for (Auction auction : backend.ledger().unsettled()) {
             Bidders bidders = auction.bidders();
-            if (number < bidders.count() && !bidders.keys(number).suspended()) {
+            if (!bidders.keys(number).suspended()) {
                 admissions.add(new AccountInfo.Admission(
                         auction.id(),
                         bidders.keys(number).key(),

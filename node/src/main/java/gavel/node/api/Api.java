@@ -139,7 +139,7 @@ public final class Api implements AutoCloseable {
 
     private void start(Route route, Request request) {
         if (filter.test(request.incoming())) {
-            request.survive(() -> access.admit(
+            request.guard(() -> access.admit(
                     route.audience(), request, () -> route.handler().accept(request)));
         }
     }

@@ -96,6 +96,18 @@ final class Backend implements AutoCloseable {
         });
     }
 
+    /**
+     * Makes a call into the core that may change its state. A fault could leave that half changed, so it is thrown as an
+     * error, which no request's guard catches and which stops the process.
+     */
+    static void change(Runnable call) {
+        try {
+            call.run();
+        } catch (RuntimeException fault) {
+            throw new AssertionError("the core's state may be half changed", fault);
+        }
+    }
+
     /** For the core's thread alone. */
     void requireRecovered() {
         // A log that was handed over is final, so no peer could add to it, and one process can serve its past alone.
@@ -182,14 +194,10 @@ final class Backend implements AutoCloseable {
 
     private void onReader(FairQueue readers, Request request, Runnable step) {
         if (recovered) {
-            run(readers, request, step);
+            request.on(readers, step);
         } else {
-            onCore(request, () -> run(readers, request, step));
+            onCore(request, () -> request.on(readers, step));
         }
-    }
-
-    private static void run(FairQueue readers, Request request, Runnable step) {
-        request.on(readers, () -> request.survive(step));
     }
 
     private FairQueue readers(String name, int threads, int niceness) {

@@ -108,7 +108,7 @@ final class Bodies {
             byte[] whole = body.toByteArray();
             if (stop()) {
                 request.incoming().charge().add(whole.length);
-                request.survive(() -> then.accept(whole));
+                request.guard(() -> then.accept(whole));
             }
         }
 

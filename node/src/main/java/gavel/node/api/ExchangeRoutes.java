@@ -30,7 +30,8 @@ final class ExchangeRoutes {
             }
             request.on(
                     backend.core(),
-                    () -> backend.validator().log().hold(order, holds -> request.reply(new Replies.Holding(holds))));
+                    () -> Backend.change(() ->
+                            backend.validator().log().hold(order, holds -> request.reply(new Replies.Holding(holds)))));
         });
     }
 

@@ -70,7 +70,7 @@ final class FateRoute {
                 reply(request, fates);
             } else {
                 // The rows are read again in its turn, since the queue counts no bytes.
-                request.on(searches, () -> request.survive(() -> search(request, absent, read)));
+                request.on(searches, () -> search(request, absent, read));
             }
         });
     }
@@ -78,7 +78,10 @@ final class FateRoute {
     private void search(Request request, List<Digest> absent, Supplier<List<SlotFate>> read) {
         Digest auction = request.auction();
         CompletableFuture<Finding> finding = new CompletableFuture<>();
-        request.on(backend.core(), () -> backend.validator().otherShards().search(auction, absent, finding::complete));
+        request.on(
+                backend.core(),
+                () -> Backend.change(
+                        () -> backend.validator().otherShards().search(auction, absent, finding::complete)));
         try {
             switch (finding.get(OTHERS_WITHIN.toMillis(), TimeUnit.MILLISECONDS)) {
                 case Finding.None _ -> reply(request, read.get());

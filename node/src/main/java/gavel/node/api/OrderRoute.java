@@ -37,14 +37,17 @@ final class OrderRoute {
                     Limits.LONGEST_WAIT_MS,
                     () -> request.fail(new Problem(
                             Problem.Kind.NOT_READY, "the order is not logged yet; send the same one again")));
-            request.on(thread, () -> request.survive(() -> check(request, body)));
+            request.on(thread, () -> check(request, body));
         });
     }
 
     private void check(Request request, byte[] body) {
         if (Order.isSigned(backend.cluster(), body)) {
             Order order = decodeCurrent(body);
-            backend.onCore(request, () -> backend.validator().log().order(order, reply -> answer(request, reply)));
+            backend.onCore(
+                    request,
+                    () -> Backend.change(
+                            () -> backend.validator().log().order(order, reply -> answer(request, reply))));
             return;
         }
         if (body.length <= SMALL_BYTES) {

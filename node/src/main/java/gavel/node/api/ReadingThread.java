@@ -37,7 +37,7 @@ final class ReadingThread {
     /** Runs {@code step} on the thread in its connection's turn, or refuses the request at once if too much is waiting. */
     void run(Request request, int weight, Runnable step) {
         request.on(queue, weight, () -> {
-            request.survive(step);
+            request.guard(step);
             rest();
         });
     }

@@ -109,19 +109,12 @@ final class Request {
         return number("waitMs", Limits.LONGEST_WAIT_MS).orElse(0);
     }
 
-    /** Runs {@code step} here, and turns a {@link Problem} from it into the reply. */
+    /** Runs {@code step} here. A {@link Problem} from it becomes the reply, and a bug fails this request alone. */
     void guard(Runnable step) {
         try {
             step.run();
         } catch (Problem problem) {
             fail(problem);
-        }
-    }
-
-    /** The same where a bug must fail its own request and nothing else. */
-    void survive(Runnable step) {
-        try {
-            guard(step);
         } catch (RuntimeException bug) {
             fail(logged(bug));
         }
@@ -141,12 +134,12 @@ final class Request {
     }
 
     void onLoop(Runnable step) {
-        incoming.execute(() -> survive(step));
+        incoming.execute(() -> guard(step));
     }
 
     /** Runs {@code step} on the request's loop after a wait, unless the request is over by then. Returns what cancels it. */
     Runnable after(long delayMs, Runnable step) {
-        return incoming.charge().timer(() -> survive(step), due -> incoming.after(delayMs, due));
+        return incoming.charge().timer(() -> guard(step), due -> incoming.after(delayMs, due));
     }
 
     byte[] encode(Object value) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
+import gavel.node.host.CoreThread;
 import gavel.node.net.FairQueue;
 import gavel.node.net.HttpIncoming;
 import gavel.node.net.HttpsServer;
@@ -16,7 +17,10 @@ import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
@@ -26,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BodiesTest {
     private static final int BYTES = 10_000;
 
@@ -112,6 +116,41 @@ class BodiesTest {
                     System.gc();
                     return kept.get().refersTo(null);
                 });
+            }
+        }
+    }
+
+    @Test
+    void aFaultInAReadFailsOnlyItsRequestAndOneInAChangeStopsTheCore() throws Exception {
+        CompletableFuture<Throwable> stopped = new CompletableFuture<>();
+        IllegalStateException bug = new IllegalStateException("planted");
+        Runnable faulty = () -> {
+            throw bug;
+        };
+        Iterator<Runnable> steps = List.<Runnable>of(faulty, () -> {}, () -> Backend.change(faulty))
+                .iterator();
+        try (CoreThread core = new CoreThread(stopped::complete);
+                HttpsServer server = new HttpsServer(site)) {
+            core.start(() -> {});
+            FairQueue queue = new FairQueue(core, 1, Backend.TURN, 10);
+            server.listen(
+                    router -> router.route().handler(http -> {
+                        Request request = new Request(new HttpIncoming(http), Map.of());
+                        request.on(queue, () -> {
+                            steps.next().run();
+                            request.replyEmpty();
+                        });
+                    }),
+                    _ -> {});
+            try (Socket read = connect();
+                    Socket next = connect();
+                    Socket change = connect()) {
+                post(read, BYTES);
+                assertThat(status(read)).isEqualTo("HTTP/1.1 500");
+                post(next, BYTES);
+                assertThat(status(next)).isEqualTo("HTTP/1.1 204");
+                post(change, BYTES);
+                assertThat(stopped.get()).hasCause(bug);
             }
         }
     }

@@ -45,15 +45,13 @@ final class Barring {
         List<Digest> reached = new ArrayList<>();
         List<Digest> missed = new ArrayList<>();
         for (Auction auction : auctions.unsettled()) {
-            // An account that was enrolled after the close entry has no part in the auction.
-            if (account >= auction.bidders().count()
-                    || isInForce.test(auction.bidders().keys(account))) {
+            AuctionKeys keys = auction.bidders().keys(account);
+            if (isInForce.test(keys)) {
                 reached.add(auction.id());
             } else if (auctions.isInTime(auction, issuedNs)) {
                 reached.add(auction.id());
                 voided.add(auction.id());
             } else {
-                AuctionKeys keys = auction.bidders().keys(account);
                 (keys.suspended() || NoKey.is(keys.key()) ? reached : missed).add(auction.id());
             }
         }

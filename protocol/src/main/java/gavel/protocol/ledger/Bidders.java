@@ -11,6 +11,8 @@ import java.util.function.Supplier;
  * the ledger's thread. The one that an auction has from then on never changes, and is safe on any thread.
  */
 public final class Bidders {
+    private static final AuctionKeys OF_A_LATECOMER = new AuctionKeys(NoKey.after(Digest.ZERO), List.of(), true);
+
     private final List<Accounts.Row> rows;
     private final Map<VerifyingKey, Integer> byKey;
     private final Bars bars;
@@ -66,8 +68,11 @@ public final class Bidders {
         return bars.count();
     }
 
+    /** Of any account in the ledger. One that was enrolled after the close entry has no key here. */
     public AuctionKeys keys(int number) {
-        return AuctionKeys.of(account(number).termsIn(auction), bars.of(number), id);
+        return number < count()
+                ? AuctionKeys.of(account(number).termsIn(auction), bars.of(number), id)
+                : OF_A_LATECOMER;
     }
 
     public int count() {
@@ -82,9 +87,9 @@ public final class Bidders {
         return rows.get(number).shard();
     }
 
-    /** What the account's deposits in this auction may add up to. */
+    /** What the account's deposits in this auction may add up to. It is 0 for one enrolled after the close entry. */
     public long fundsCents(int number) {
-        return account(number).fundsCents(auction);
+        return number < count() ? account(number).fundsCents(auction) : 0;
     }
 
     public EntryAllowances allowances() {

@@ -11,6 +11,7 @@ import gavel.core.message.BiddingMessage;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
+import gavel.core.message.OpeningMessage;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.core.tally.Results;
@@ -24,6 +25,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Value;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.log.OrderReply;
@@ -167,6 +169,25 @@ class RefusalsTest implements Machine.Operator {
         assertThat(send(1, next, bid(next, anna, 300))).isEqualTo("receipt");
         assertThat(send(1, day, bid(day, anna, 201))).isEqualTo("insufficient_funds");
         assertThat(send(1, day, bid(day, anna, 200))).isEqualTo("receipt");
+    }
+
+    @Test
+    void anAccountThatIsEnrolledWhileAnAuctionIsBeingOpenedHoldsNothingThere() {
+        Sealer soon = list("soon", 3);
+        network.obstruct((_, _, message) -> message instanceof OpeningMessage, true);
+        run(5 * SECOND);
+        Auction closed = ask(
+                1,
+                (validator, then) -> then.accept(
+                        validator.log().ledger().auction(soon.auction()).orElseThrow()));
+        Sealer.Bidder boris = enrol("boris");
+        assertThat(closed.bidders().count()).isOne();
+
+        assertThat(send(1, day, bid(day, boris, FUNDS))).isEqualTo("receipt");
+        run(SECOND);
+        assertThat(send(LAST, day, bid(day, boris, 1))).isEqualTo("insufficient_funds");
+        Long heldCents = ask(LAST, (validator, then) -> then.accept(validator.heldCents(1)));
+        assertThat(heldCents).isEqualTo(FUNDS);
     }
 
     @Test
