@@ -191,9 +191,23 @@ final class Refusals {
         whenCounted(withBooks ? unsettled().iterator() : Collections.emptyIterator(), gather);
     }
 
-    /** Tells {@code then} whether every entry that has a receipt by now, in any unsettled auction, has been counted. */
-    void whenCounted(Consumer<Boolean> then) {
-        whenCounted(unsettled().iterator(), then);
+    /**
+     * Tells {@code then} whether every entry that has a receipt by now, in any unsettled auction, has been counted.
+     *
+     * @param account the one whose sweeps and commits must also have freed their deposits, or empty for all
+     */
+    void whenCounted(OptionalInt account, Consumer<Boolean> then) {
+        whenCounted(
+                unsettled().iterator(),
+                counted -> afterWalks(unsettled().iterator(), account, () -> then.accept(counted)));
+    }
+
+    private static void afterWalks(Iterator<AuctionRun> left, OptionalInt account, Runnable then) {
+        if (left.hasNext()) {
+            left.next().lanes().afterWalks(account, () -> afterWalks(left, account, then));
+        } else {
+            then.run();
+        }
     }
 
     private static void whenCounted(Iterator<AuctionRun> left, Consumer<Boolean> then) {

@@ -47,6 +47,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -270,7 +271,7 @@ public final class Validator {
 
     /** Tells {@code then} true once {@link #heldCents} has every entry with a receipt by now, or false if it cannot know. */
     public void whenDepositsAreCounted(Consumer<Boolean> then) {
-        refusals.whenCounted(then);
+        refusals.whenCounted(OptionalInt.empty(), then);
     }
 
     /**

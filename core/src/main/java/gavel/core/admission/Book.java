@@ -5,6 +5,7 @@ import static gavel.core.admission.LineTops.WITHDRAWN;
 
 import gavel.core.admission.KeyTotals.Sum;
 import gavel.core.admission.LineTops.Top;
+import gavel.core.admission.PendingWalks.Walk;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
@@ -25,6 +26,8 @@ import java.util.OptionalInt;
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
  * So does the line of a set's member until the set is committed, and that of a conditional change until it is overridden.
+ *
+ * <p>A sweep or a commit that reaches many lines frees their deposits only as its {@link PendingWalks walk} goes on.
  *
  * <p>It goes by keys and knows nothing of accounts. An account has one key that counts in an auction, so a revocation only
  * changes which key is asked about, and it does not matter whether an entry or the order arrives here first.
@@ -68,9 +71,10 @@ public final class Book implements DepositCounter {
     private final KeyTotals keys;
     private final LineTops lines;
     private final StagedSets sets;
+    private final PendingWalks walks = new PendingWalks();
     private final Floors floors;
-    /** The sets that will sweep once they are whole. */
-    private final BitSet dueSweeps = new BitSet();
+    /** The sets that sweep once they are whole. */
+    private final BitSet sweepingSets = new BitSet();
 
     private final Map<Integer, Doubt> doubts = new HashMap<>();
 
@@ -92,7 +96,7 @@ public final class Book implements DepositCounter {
         this.keys = new KeyTotals(salt, overflow);
         this.lines = new LineTops(salt, overflow);
         this.sets = new StagedSets(salt, overflow);
-        this.floors = new Floors(lines, keys);
+        this.floors = new Floors(lines, walks, this::cover);
     }
 
     @Override
@@ -103,9 +107,18 @@ public final class Book implements DepositCounter {
     @Override
     public OptionalInt changeCount(VerifyingKey key) {
         int number = keys.find(key);
-        return keys.get(number, Sum.DOUBTS) > 0
+        return keys.get(number, Sum.DOUBTS) > 0 || walks.has(number)
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) keys.get(number, Sum.CHANGES));
+    }
+
+    PendingWalks walks() {
+        return walks;
+    }
+
+    /** Runs {@code then} once the entries so far have freed all that they will: those of this key, or else of every one. */
+    void afterWalks(Optional<VerifyingKey> key, Runnable then) {
+        walks.after(key.map(keys::find).map(List::of).orElseGet(walks::keys), then);
     }
 
     int bidCount(VerifyingKey key) {
@@ -195,12 +208,12 @@ public final class Book implements DepositCounter {
             keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedCommits.get(number)));
             doubtedCommits.set(number, isDoubted);
             sets.commit(set, isCertain ? entries.commit(index).count() : 0);
-            dueSweeps.set(set, sweeps || dueSweeps.get(set));
+            sweepingSets.set(set, sweeps || sweepingSets.get(set));
         } else {
             int knownLines = lines.size();
             int line = lines.add(key, entries.lot(index), entries.line(index, slot));
-            if (line == knownLines && floors.hasAny(key) && !entries.isPlain(index)) {
-                floors.over(key, entries.lot(index)).forEach(floor -> raise(line, floor));
+            if ((line == knownLines || walks.has(key)) && !entries.isPlain(index)) {
+                cover(line);
             }
             if (isNew) {
                 keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
@@ -225,10 +238,11 @@ public final class Book implements DepositCounter {
             keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
         }
         if (set != NONE) {
-            sets.releaseIfWhole(set, member -> release(key, sets.member(member)));
-            if (dueSweeps.get(set) && sets.isWhole(set)) {
-                dueSweeps.clear(set);
-                sweep(key, Floors.EVERY_LOT, precedence.revision(), number);
+            if (sets.isWhole(set)) {
+                walks.begin(key, new Walk(() -> sets.takeWaiting(set), member -> release(key, sets.member(member))));
+                if (sweepingSets.get(set)) {
+                    sweep(key, Floors.EVERY_LOT, precedence.revision(), number);
+                }
             }
         } else if (sweeps) {
             sweep(key, entries.lot(index), precedence.revision(), number);
@@ -236,12 +250,22 @@ public final class Book implements DepositCounter {
     }
 
     private void sweep(int key, int lot, long revision, int slot) {
-        Top floor = new Top(revision - 1, slot, NONE, WITHDRAWN);
-        floors.lift(key, lot, floor, line -> {
-            if (lines.top(line).filter(plain -> plain.revision() == 0).isEmpty()) {
-                raiseAndCount(key, line, floor);
-            }
-        });
+        if (floors.lift(key, lot, new Top(revision - 1, slot, NONE, WITHDRAWN))) {
+            keys.add(key, Sum.CHANGES, 1);
+        }
+    }
+
+    private void cover(int line) {
+        floors.over(line)
+                .filter(_ -> !showsAPlainBid(line))
+                .ifPresent(floor -> raiseAndCount(lines.key(line), line, floor));
+    }
+
+    private boolean showsAPlainBid(int line) {
+        return lines.top(line)
+                .map(Top::revision)
+                .or(() -> doubt(line).map(doubt -> doubt.greatest().revision()))
+                .equals(Optional.of(0L));
     }
 
     private void stage(int line, Top entry) {

@@ -32,17 +32,20 @@ public final class Bookkeeper {
     private final SlotIndex slots;
     private final DepositCounter counter;
     private final Allotment allotment;
+    private final Walker walker;
     private final Set<LaneMessage.Height> heldAhead = new HashSet<>();
 
     /** A worker has the first. A second one would only wait for the lock. */
     private final Queue<Filing> waiting = new ArrayDeque<>();
 
-    public Bookkeeper(Self self, BookLock lock, SlotIndex slots, DepositCounter counter, Allotment allotment) {
+    public Bookkeeper(
+            Self self, BookLock lock, SlotIndex slots, DepositCounter counter, Allotment allotment, Walker walker) {
         this.self = self;
         this.lock = lock;
         this.slots = slots;
         this.counter = counter;
         this.allotment = allotment;
+        this.walker = walker;
     }
 
     /** Files firm batches, and runs {@code then} once they are in the book. A few entries are not worth a job. */
@@ -76,6 +79,7 @@ public final class Bookkeeper {
         lock.takeForTheCore();
         checked.wellSigned().stream()
                 .forEach(i -> counter.count(checked.slot(i), checked.batch().entries(), i));
+        walker.wake();
     }
 
     /** Whether the book has the entries, if any, of a certified batch that has not been filed. */
@@ -127,6 +131,7 @@ public final class Bookkeeper {
                         .forEach(i -> allotment.chargeAgain(checked.batch().entries(), i));
             }
         }
+        walker.wake();
         filing.then().run();
     }
 

@@ -1,58 +1,79 @@
 package gavel.core.admission;
 
-import gavel.core.admission.KeyTotals.Sum;
 import gavel.core.admission.LineTops.Top;
+import gavel.core.admission.PendingWalks.Walk;
 import gavel.protocol.bid.Line;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The latest sweep of each key, and of each of its lots. Each is kept as a withdrawal, on a line that no entry can name.
  *
- * <p>A sweep visits lines, so many sweeps over many lines could stall a validator. A key that has used up its share of visits
- * goes on holding the deposits of lines that only a sweep has ended. The tally frees them all the same.
+ * <p>All the sweeps that come while a key has {@link PendingWalks} share one further walk, so they cannot pile up work.
  */
 final class Floors {
     /** In place of a lot. */
     static final int EVERY_LOT = Character.MAX_VALUE + 1;
 
     private static final Line FLOOR = new Line(0, 0);
-    private static final int VISITS_FOR_A_BID = 256;
-    private static final int BIDS_IN_ADVANCE = 4_096;
 
     private final LineTops lines;
-    private final KeyTotals keys;
+    private final PendingWalks walks;
+    private final IntConsumer cover;
     private final BitSet sweepers = new BitSet();
 
-    Floors(LineTops lines, KeyTotals keys) {
+    /** The keys whose shared walk has yet to begin. */
+    private final Set<Integer> due = new HashSet<>();
+
+    /** @param cover raises a line to the floor that is {@link #over} it by then */
+    Floors(LineTops lines, PendingWalks walks, IntConsumer cover) {
         this.lines = lines;
-        this.keys = keys;
+        this.walks = walks;
+        this.cover = cover;
     }
 
-    /** Keeps the floor and gives each line that it covers, unless there is a higher one. */
-    void lift(int key, int lot, Top floor, IntConsumer covered) {
+    /** Keeps the floor and has the lines under it covered, or returns false if there is a higher one. */
+    boolean lift(int key, int lot, Top floor) {
         int row = lines.add(key, lot, FLOOR);
-        if (lines.top(row).filter(top -> top.revision() >= floor.revision()).isPresent()
-                || keys.get(key, Sum.SWEEPING) > keys.get(key, Sum.BIDS) + BIDS_IN_ADVANCE) {
-            return;
+        if (lines.top(row).filter(top -> top.revision() >= floor.revision()).isPresent()) {
+            return false;
         }
         sweepers.set(key);
         lines.setTop(row, floor);
-        int[] visited = (lot == EVERY_LOT ? lines.ofKey(key) : lines.near(key, lot)).toArray();
-        keys.add(key, Sum.SWEEPING, visited.length / VISITS_FOR_A_BID);
-        IntStream.of(visited)
-                .filter(line -> lot == EVERY_LOT || (lines.key(line) == key && lines.lot(line) == lot))
-                .forEach(covered);
+        if (!walks.has(key)) {
+            walks.begin(key, new Walk(() -> inReach(key, lot), cover));
+        } else if (due.add(key)) {
+            walks.add(key, new Walk(() -> beginShared(key), cover));
+        }
+        return true;
     }
 
-    /** Those that cover a new line. */
-    Stream<Top> over(int key, int lot) {
-        return IntStream.of(lot, EVERY_LOT).boxed().flatMap(any -> lines.top(lines.find(key, any, FLOOR)).stream());
+    /** The higher of the floors of the line's lot and key. */
+    Optional<Top> over(int line) {
+        int key = lines.key(line);
+        if (!sweepers.get(key)) {
+            return Optional.empty();
+        }
+        Optional<Top> ofKey = lines.top(lines.find(key, EVERY_LOT, FLOOR));
+        return lines.top(lines.find(key, lines.lot(line), FLOOR))
+                .filter(ofLot ->
+                        ofKey.isEmpty() || ofLot.revision() > ofKey.get().revision())
+                .or(() -> ofKey);
     }
 
-    boolean hasAny(int key) {
-        return sweepers.get(key);
+    /** Among others. A liar can put a new key in every sweep, so a key with few lines must leave no walk behind. */
+    private IntStream inReach(int key, int lot) {
+        return lot == EVERY_LOT || lines.ofKey(key).limit(PendingWalks.TURN).count() < PendingWalks.TURN
+                ? lines.ofKey(key)
+                : lines.near(key, lot);
+    }
+
+    private IntStream beginShared(int key) {
+        due.remove(key);
+        return lines.ofKey(key);
     }
 }

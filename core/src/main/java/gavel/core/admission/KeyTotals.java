@@ -12,9 +12,7 @@ final class KeyTotals {
         HELD_CENTS(0, 0, Long.SIZE),
         BIDS(1, 0, Integer.SIZE),
         CHANGES(1, Integer.SIZE, Integer.SIZE),
-        DOUBTS(2, 0, Integer.SIZE),
-        /** See {@link Floors}. */
-        SWEEPING(2, Integer.SIZE, Integer.SIZE);
+        DOUBTS(2, 0, Integer.SIZE);
 
         private final int column;
         private final int shift;

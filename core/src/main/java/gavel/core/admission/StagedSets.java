@@ -3,7 +3,7 @@ package gavel.core.admission;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
-import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The members of the {@link Book}'s sets, which wait here for their commits. A set is taken as whole once it has as many
@@ -83,13 +83,10 @@ final class StagedSets {
         return sets.get(set, COMMITTED) > 0 && sets.get(set, ARRIVED) >= sets.get(set, COMMITTED);
     }
 
-    /** If the set is whole, gives each member that still waits. */
-    void releaseIfWhole(int set, IntConsumer each) {
-        if (isWhole(set)) {
-            for (int at = (int) sets.get(set, LATEST) - 1; at >= 0; at = (int) members.get(at, SET_AND_PREVIOUS) - 1) {
-                each.accept(at);
-            }
-            sets.set(set, LATEST, 0);
-        }
+    /** The members that still wait, which it then forgets. */
+    IntStream takeWaiting(int set) {
+        int latest = (int) sets.get(set, LATEST) - 1;
+        sets.set(set, LATEST, 0);
+        return IntStream.iterate(latest, at -> at >= 0, at -> (int) members.get(at, SET_AND_PREVIOUS) - 1);
     }
 }

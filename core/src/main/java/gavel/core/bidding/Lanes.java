@@ -9,6 +9,7 @@ import gavel.core.admission.Bookkeeper;
 import gavel.core.admission.DepositCounter;
 import gavel.core.admission.Deposits;
 import gavel.core.admission.Room;
+import gavel.core.admission.Walker;
 import gavel.core.host.Busy;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
@@ -57,6 +58,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -84,6 +86,7 @@ public final class Lanes {
     private final Allotment allotment;
 
     private final Supplier<Book> book;
+    private final Walker walker;
     private final BookBarrier barrier;
     private final Deposits deposits;
     private final Vouchers vouchers;
@@ -134,7 +137,8 @@ public final class Lanes {
         this.allotment =
                 new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));
 
-        Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment);
+        this.walker = new Walker(self.host(), lock, lines);
+        Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
@@ -173,6 +177,15 @@ public final class Lanes {
 
     public Deposits deposits() {
         return deposits;
+    }
+
+    /** Runs {@code then} once the sweeps and commits so far have freed their deposits: the account's, or else everybody's. */
+    public void afterWalks(OptionalInt account, Runnable then) {
+        walker.afterWalks(
+                account.stream()
+                        .mapToObj(it -> auction.get().bidders().keys(it).key())
+                        .findAny(),
+                then);
     }
 
     /** The room that a validator's lanes take in this auction. */

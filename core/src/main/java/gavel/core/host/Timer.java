@@ -59,6 +59,9 @@ public enum Timer {
     /** How long such a refusal may keep back the receipts in its request, before it becomes {@code busy}. */
     REFUSAL_BESIDE_RECEIPTS(ofMillis(100)),
 
+    /** Between two slices of the work that sweeps and commits leave in the book. It is several times as long as a slice. */
+    BETWEEN_WALKS(ofMillis(1)),
+
     /** Heartbeats take about so long, so peers' clocks seem that far behind. */
     CLOCK_SEEMS_BEHIND(ofMillis(50)),
 
