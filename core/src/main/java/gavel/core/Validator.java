@@ -269,9 +269,13 @@ public final class Validator {
         return cents;
     }
 
-    /** Tells {@code then} true once {@link #heldCents} has every entry with a receipt by now, or false if it cannot know. */
-    public void whenDepositsAreCounted(Consumer<Boolean> then) {
-        refusals.whenCounted(OptionalInt.empty(), then);
+    /**
+     * Tells {@code then} true once {@link #heldCents} has every entry with a receipt by now, or false if it cannot know.
+     *
+     * @param account the one that will be read, or empty for all
+     */
+    public void whenDepositsAreCounted(OptionalInt account, Consumer<Boolean> then) {
+        refusals.whenCounted(account, then);
     }
 
     /**

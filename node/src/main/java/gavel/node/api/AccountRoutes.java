@@ -12,6 +12,7 @@ import gavel.protocol.ledger.Ended;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,7 +30,7 @@ final class AccountRoutes {
             int number = backend.ledger()
                     .accountNumber(name)
                     .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled"));
-            replyWithHeld(request, () -> new AccountInfo(balance(number), admissions(number)));
+            replyWithHeld(request, OptionalInt.of(number), () -> new AccountInfo(balance(number), admissions(number)));
         });
     }
 
@@ -38,7 +39,7 @@ final class AccountRoutes {
         int from = request.position("from");
         backend.onCore(
                 request,
-                () -> replyWithHeld(request, () -> {
+                () -> replyWithHeld(request, OptionalInt.empty(), () -> {
                     int[] numbers = backend.ledger()
                             .accountsOf(backend.validator().self().shard(), from)
                             .limit(Limits.ACCOUNTS_PER_PAGE + 1)
@@ -56,7 +57,7 @@ final class AccountRoutes {
     }
 
     /** Deposits are counted behind the bids, and all over again after a start. A reader may ask to wait for that. */
-    private void replyWithHeld(Request request, Supplier<Object> reply) {
+    private void replyWithHeld(Request request, OptionalInt account, Supplier<Object> reply) {
         if (request.number("counted", 1).orElse(0) == 0) {
             request.reply(reply.get());
             return;
@@ -70,7 +71,7 @@ final class AccountRoutes {
             }
             request.reply(reply.get());
         });
-        Backend.change(() -> backend.validator().whenDepositsAreCounted(answer));
+        Backend.change(() -> backend.validator().whenDepositsAreCounted(account, answer));
     }
 
     private Balance balance(int number) {

@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -365,9 +366,11 @@ class RefusalsTest implements Machine.Operator {
     void aValidatorSaysThatItHasCountedTheDepositsOnlyOnceItHas() {
         Network.Obstacle obstacle = withhold(BiddingMessage.class);
         assertThat(send(1, day, bid(day, anna, 7))).isEqualTo("receipt");
-        assertThat(this.<Boolean>ask(LAST, Validator::whenDepositsAreCounted)).isFalse();
+        assertThat(this.<Boolean>ask(LAST, (it, then) -> it.whenDepositsAreCounted(OptionalInt.empty(), then)))
+                .isFalse();
         agenda.after(SECOND, obstacle::remove);
-        assertThat(this.<Boolean>ask(LAST, Validator::whenDepositsAreCounted)).isTrue();
+        assertThat(this.<Boolean>ask(LAST, (it, then) -> it.whenDepositsAreCounted(OptionalInt.empty(), then)))
+                .isTrue();
         assertThat(machines.getLast().validator().orElseThrow().heldCents(0)).isEqualTo(7);
     }
 
