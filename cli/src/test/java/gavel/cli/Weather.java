@@ -54,6 +54,8 @@ final class Weather implements SocketWatcher {
         TOO_LATE,
         /** They refuse entries as cut off by a cancellation. */
         CUT_OFF,
+        /** They have room only for a commit. */
+        FULL,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
         /** They answer everything, and say that they hear no quorum. */
@@ -98,6 +100,10 @@ final class Weather implements SocketWatcher {
             hasEntry = true;
             if (faults.contains(Fault.TOO_LATE) || faults.contains(Fault.CUT_OFF)) {
                 refuse(faults.contains(Fault.CUT_OFF) ? Reason.CANCELLED : Reason.CLOSED, request);
+                return false;
+            }
+            if (faults.contains(Fault.FULL) && !isCommitting()) {
+                refuse(Reason.NO_ROOM, request);
                 return false;
             }
             if (holdsEntries()) {

@@ -61,7 +61,8 @@ final class Booking {
             planner.setting.terms().listing().lots().stream()
                     .filter(lot -> planner.unlisted(lot.name()).isEmpty())
                     .findFirst()
-                    .ifPresent(lot -> withdraw(view.line(new LineId(lot.name(), Line.FIRST))));
+                    .map(lot -> view.line(new LineId(lot.name(), Line.FIRST)))
+                    .ifPresent(line -> stage(line, Optional.empty(), Money.ZERO, Word.GUARD, ""));
         }
         List<Word> latest = Stream.concat(
                         view.lines().flatMap(line -> line.highest().stream()),
@@ -193,17 +194,13 @@ final class Booking {
         });
     }
 
+    /** The commit's sweep ends any bid but a plain one, so that a book needs room only for its rows. */
     private void withdraw(LineView line) {
         String reference = line.top().map(view::reference).orElse("");
-        stage(
-                line,
-                Optional.empty(),
-                Money.ZERO,
-                line.top().filter(_ -> line.isLive()).map(top -> top.mark).orElse(Word.GUARD),
-                reference);
-        if (line.isLive()) {
-            withdrawals.add(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));
+        if (line.all().getLast().precedence.revision() == 0) {
+            stage(line, Optional.empty(), Money.ZERO, line.top().orElseThrow().mark, reference);
         }
+        withdrawals.add(Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of()));
     }
 
     private void stage(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {

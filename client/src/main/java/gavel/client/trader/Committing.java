@@ -16,17 +16,14 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends a book: first its members, and its commit once they all have receipts. The commit is never stored before it is sent. So
  * only the call that sealed a book can make it count, and no restart, backup or other machine commits one that was given up.
+ * Only {@link StoppedEmptyBooks an empty book} can stand in for a later one, which says the same.
  */
 record Committing(Command.Stored stored, Progress progress, Duration patience) {
     /** Throws if the book is sure not to count. */
     Outcome deliver() {
         OwnAuction auction = stored.auction();
-        Optional<Entries> commit = stored.commit();
-        if (commit.isPresent()) {
-            sendMembers();
-
-            sendCommit(commit.get());
-        }
+        Optional<Entries> commit = stored.commit().map(this::sendMembers);
+        commit.ifPresent(this::sendCommit);
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         slot.ifPresent(this::cutShort);
@@ -70,14 +67,20 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         }
     }
 
-    private void sendMembers() {
+    /** Returns the commit to send. */
+    private Entries sendMembers(Entries commit) {
         OwnAuction auction = stored.auction();
         List<Fate> lacking = auction.sender.sendOnce(Word.bytes(stored.sealed()), progress, patience).stream()
                 .filter(fate -> !(fate instanceof Fate.Acknowledged))
                 .toList();
-        if (!lacking.isEmpty()) {
-            throw notSet(lacking);
+        if (lacking.isEmpty()) {
+            return commit;
         }
+        if (stored.sealed().stream().allMatch(StoppedEmptyBooks::isMemberOfOne)
+                && lacking.getFirst().against().equals(Optional.of(Reason.NO_ROOM))) {
+            return new StoppedEmptyBooks(auction).commit().orElseThrow(() -> notSet(lacking));
+        }
+        throw notSet(lacking);
     }
 
     private void sendCommit(Entries commit) {

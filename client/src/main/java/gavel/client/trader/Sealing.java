@@ -50,6 +50,10 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
         return new Book(facts(drafts, set.members()).toList(), set.commit());
     }
 
+    Entries commitAlone(Entries member, SigningKey key) {
+        return new Sealer(cluster, auction).commitEmptyBook(new Sealer.Bidder(key, shard), member, RANDOM);
+    }
+
     private List<Sealer.Value> values(List<Draft> drafts, SigningKey key, Terms terms) {
         Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
         return drafts.stream()

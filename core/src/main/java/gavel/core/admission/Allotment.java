@@ -5,6 +5,7 @@ import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.ledger.EntryAllowances;
 import gavel.wire.Digest;
@@ -74,7 +75,7 @@ public final class Allotment {
     Optional<Reason> admit(Suspects.Source source, Entries entry, Digest slot, int index) {
         int account = source.account();
         Book.Effect effect = book.get().effect(slot, entry, 0);
-        Room.Need need = need(account, entry.key(0), effect.kind(), index);
+        Room.Need need = need(account, entry, effect, index);
         Room.Supply supply = supply(index);
         Optional<Reason> refusal = objection(account, effect, need, supply);
         if (refusal.isEmpty()) {
@@ -89,7 +90,7 @@ public final class Allotment {
     /** What {@link #admit} would have against the entry now. It counts nothing. */
     Optional<Reason> objection(int account, Entries entry, Digest slot) {
         Book.Effect effect = book.get().effect(slot, entry, 0);
-        return objection(account, effect, need(account, entry.key(0), effect.kind(), 0), supply(0));
+        return objection(account, effect, need(account, entry, effect, 0), supply(0));
     }
 
     /**
@@ -112,10 +113,11 @@ public final class Allotment {
         int account = bidders.get().number(key);
         if (account >= 0 && !stopped) {
             // The bid that a withdrawal took back may be in a lane that has yet to be counted.
-            Room.Need need = batch.isWithdrawal(index)
-                    ? new Room.Need(key, Book.Kind.WITHDRAWAL, Integer.MAX_VALUE, backed(account), index == 0)
-                    : need(account, key, Book.Kind.BID, index);
-            lease.take(need, supply(0));
+            Book.Kind kind = batch.isWithdrawal(index)
+                    ? kindForRoom(Book.Kind.WITHDRAWAL, batch.isMember(index))
+                    : Book.Kind.BID;
+            int forAccount = kind == Book.Kind.WITHDRAWAL ? Integer.MAX_VALUE : keptFor(account, key, kind);
+            lease.take(new Room.Need(key, kind, forAccount, backed(account), index == 0, false), supply(0));
         }
     }
 
@@ -125,7 +127,8 @@ public final class Allotment {
         }
         if (!lease.fits(need, supply)) {
             // A guard's bid may just not be counted yet. This reason goes out only once a quorum has shown otherwise.
-            return Optional.of(effect.kind() == Book.Kind.GUARD ? Reason.TOO_MANY_BIDS : Reason.NO_ROOM);
+            return Optional.of(
+                    effect.kind() == Book.Kind.GUARD && !need.ofAnEmptyBook() ? Reason.TOO_MANY_BIDS : Reason.NO_ROOM);
         }
         long freeCents = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);
         return effect.addedCents() > Math.max(freeCents, 0) ? Optional.of(Reason.INSUFFICIENT_FUNDS) : Optional.empty();
@@ -141,8 +144,22 @@ public final class Allotment {
         };
     }
 
-    private Room.Need need(int account, VerifyingKey key, Book.Kind kind, int index) {
-        int forAccount = switch (kind) {
+    private Room.Need need(int account, Entries entry, Book.Effect effect, int index) {
+        VerifyingKey key = entry.key(0);
+        Book.Kind kind = kindForRoom(effect.kind(), entry.isMember(0));
+        boolean ofAnEmptyBook = entry.isCommit(0)
+                ? entry.commit(0).count() == 1 && entry.scope(0).equals(Scope.SWEEP)
+                : kind == Book.Kind.GUARD && entry.isMember(0) && entry.memberIndex(0) == 0;
+        return new Room.Need(key, kind, keptFor(account, key, kind), backed(account), index == 0, ofAnEmptyBook);
+    }
+
+    /** A member takes nothing back unless its commit comes, so the room for withdrawals is not for it. */
+    private static Book.Kind kindForRoom(Book.Kind kind, boolean isMember) {
+        return isMember && kind == Book.Kind.WITHDRAWAL ? Book.Kind.GUARD : kind;
+    }
+
+    private int keptFor(int account, VerifyingKey key, Book.Kind kind) {
+        return switch (kind) {
             case BID, CHANGE, COMMIT ->
                 kept.forAllowance(
                         allowances().keptFor(bidders.get().name(account)),
@@ -150,7 +167,6 @@ public final class Allotment {
             case WITHDRAWAL -> kept.forWithdrawalOf(book.get().bidCount(key));
             case GUARD -> 0;
         };
-        return new Room.Need(key, kind, forAccount, backed(account), index == 0);
     }
 
     private long backed(int account) {

@@ -11,7 +11,7 @@ import java.util.Set;
  * Shares out the room in one validator's lanes, for all the auctions in memory. There is one rule. An entry takes the room
  * that is <i>kept</i> for its account. Past that it takes <i>common</i> room, while its account has only a small part
  * of what is left there. So the greedy stop while others can still begin. Its changes are then counted apart, so that it
- * can still lower its prices.
+ * can still lower its prices. When all of that is gone, it can still set an empty book, which withdraws everything.
  *
  * <p>Only what this validator proposes counts here. An account therefore pays for its own copies and never for a liar's,
  * and nothing depends on how soon this validator learns of the others' entries. journal/room.md has the reasons.
@@ -59,6 +59,12 @@ public final class Room {
     /** The guards and commits that an account can still send when it has no room. */
     private static final int SPARE_GUARDS = 16;
 
+    /** What an account may take for the members of empty books when it has nothing else, and as much for their commits. */
+    private static final int FOR_EMPTY_BOOKS = 4 * (1 + FOR_A_BATCH);
+
+    /** Withdrawals that come one at a time take more than is kept for them, but must leave this part of the lanes. */
+    private static final int PART_ONLY_FOR_EMPTY_BOOKS = 32;
+
     /**
      * What there is now.
      *
@@ -80,8 +86,9 @@ public final class Room {
      *
      * @param kept how many entries of this kind the validator keeps room for, under this key
      * @param backed how many entries its account's funds back, by the {@link Census}
+     * @param ofAnEmptyBook whether it may be such a book's one member, which is a guard, or its commit
      */
-    record Need(VerifyingKey key, Book.Kind kind, int kept, long backed, boolean beginsBatch) {}
+    record Need(VerifyingKey key, Book.Kind kind, int kept, long backed, boolean beginsBatch, boolean ofAnEmptyBook) {}
 
     private enum Place {
         FOR_BIDS,
@@ -91,7 +98,11 @@ public final class Room {
         SPARE_FOR_BATCHES,
         COMMON,
         /** The same room, past an account's part of it. */
-        COMMON_FOR_CHANGES
+        COMMON_FOR_CHANGES,
+        /** The last resort, by which an account withdraws all its bids. */
+        FOR_EMPTY_MEMBERS,
+        /** Counted apart, so that books which stopped can never use up the room to commit one of them. */
+        FOR_EMPTY_COMMITS
     }
 
     /** What each key has taken of each place. A thief's entries therefore do not count against the key that replaces its own. */
@@ -162,7 +173,9 @@ public final class Room {
             VerifyingKey key = need.key();
             Book.Kind kind = need.kind();
             if (kind == Book.Kind.WITHDRAWAL) {
-                return here.by(key, Place.FOR_WITHDRAWALS) < need.kept() ? Place.FOR_WITHDRAWALS : Place.COMMON;
+                boolean isKept = here.by(key, Place.FOR_WITHDRAWALS) < need.kept()
+                        && supply.free() > supply.limit() / PART_ONLY_FOR_EMPTY_BOOKS;
+                return isKept ? Place.FOR_WITHDRAWALS : Place.COMMON;
             }
             if (inAll.by(key, Place.FOR_BIDS) < need.kept() && freeForBids(supply) > 0) {
                 return Place.FOR_BIDS;
@@ -170,10 +183,14 @@ public final class Room {
             if (kind == Book.Kind.BID || hasCommonRoom(need, supply)) {
                 return Place.COMMON;
             }
-            if (kind == Book.Kind.CHANGE) {
-                return hasRoomForChanges(key, supply) ? Place.COMMON_FOR_CHANGES : Place.COMMON;
+            if (kind != Book.Kind.CHANGE && here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply)) {
+                return Place.SPARE;
             }
-            return here.by(key, Place.SPARE) < SPARE_GUARDS && hasSpareRoom(supply) ? Place.SPARE : Place.COMMON;
+            if (kind != Book.Kind.GUARD && hasRoomForChanges(key, supply)) {
+                return Place.COMMON_FOR_CHANGES;
+            }
+            Place last = kind == Book.Kind.COMMIT ? Place.FOR_EMPTY_COMMITS : Place.FOR_EMPTY_MEMBERS;
+            return need.ofAnEmptyBook() && here.by(key, last) < FOR_EMPTY_BOOKS ? last : Place.COMMON;
         }
 
         /** What is kept is promised in entries, however they are batched, so it pays for a batch only if nothing else can. */

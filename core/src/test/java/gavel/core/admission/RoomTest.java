@@ -7,6 +7,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.ledger.EntryAllowances;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -72,12 +73,16 @@ class RoomTest {
 
         /** A lone entry brings its batch and another to record it. Otherwise the next batch does that. */
         boolean take(int account, Book.Kind kind, int inABatch) {
+            return take(account, kind, inABatch, false);
+        }
+
+        boolean take(int account, Book.Kind kind, int inABatch, boolean ofAnEmptyBook) {
             boolean first = entries % inABatch == 0;
-            int kept = isPriced(kind)
+            int kept = isPriced(kind) || ofAnEmptyBook
                     ? KEPT.forAllowance(allowances[account], allowed)
                     : KEPT.forWithdrawalOf(bids[account]);
-            Room.Need need =
-                    new Room.Need(KEYS.get(account), kind, kept, census.entriesBackedBy(fundsCents[account]), first);
+            Room.Need need = new Room.Need(
+                    KEYS.get(account), kind, kept, census.entriesBackedBy(fundsCents[account]), first, ofAnEmptyBook);
             Room.Supply supply = KEPT.supply(free, allowed, KEYS.size());
             if (free <= 0 || !lease.fits(need, supply)) {
                 refusals++;
@@ -233,6 +238,28 @@ class RoomTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void whateverTheAccountsOfAFullShardHaveSentEachCanSetAnEmptyBookWithSevenGone(long seed) {
+        random.setSeed(seed);
+        fillTheShard();
+        loseSeven();
+        List<Book.Kind> kinds = Arrays.asList(Book.Kind.values());
+        for (int account = 1; account <= 4_000; account++) {
+            Collections.shuffle(kinds, random);
+            for (Book.Kind kind : kinds) {
+                taken(account, kind, random.nextInt(40 * bids[account]), random.nextBoolean() ? ALONE : IN_A_RUSH);
+            }
+        }
+        for (int account = 1; account <= 4_000; account++) {
+            assertThat(takesOfAnEmptyBook(account, Book.Kind.GUARD)).isTrue();
+            for (int stopped = account <= GREEDY ? 1_000 : random.nextInt(3); stopped > 0; stopped--) {
+                takesOfAnEmptyBook(account, Book.Kind.GUARD);
+            }
+            assertThat(takesOfAnEmptyBook(account, Book.Kind.COMMIT)).isTrue();
+        }
+    }
+
     @Test
     void aRichHundredCostAStandardDayNothingOnceItsTradersHaveAllowances() {
         int[] day = IntStream.generate(this::trader).limit(STANDARD_BIDS).toArray();
@@ -350,7 +377,7 @@ class RoomTest {
         Room.Lease lease = new Room().new Lease();
         int free = kept.limit() / 4 + ShardLimits.withdrawalsPerOwner(kept.limit(), 3);
         for (int bid = 0; bid < EntryAllowances.DEFAULT / 4; bid++) {
-            Room.Need need = new Room.Need(KEYS.getFirst(), Book.Kind.BID, 0, 0, bid % IN_FILES == 0);
+            Room.Need need = new Room.Need(KEYS.getFirst(), Book.Kind.BID, 0, 0, bid % IN_FILES == 0, false);
             Room.Supply supply = kept.supply(free - bid, allowed, 10);
             assertThat(lease.fits(need, supply)).as("after %d bids", 4 * bid).isTrue();
             lease.take(need, supply);
@@ -390,6 +417,10 @@ class RoomTest {
 
     private static boolean isPriced(Book.Kind kind) {
         return kind == Book.Kind.BID || kind == Book.Kind.CHANGE;
+    }
+
+    private boolean takesOfAnEmptyBook(int account, Book.Kind part) {
+        return up.stream().anyMatch(lanes -> lanes.take(account, part, ALONE, true));
     }
 
     private void fundTheGreedy(long cents) {

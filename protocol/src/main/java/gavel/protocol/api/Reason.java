@@ -21,7 +21,8 @@ public enum Reason {
     OLD_AUCTION("a release before 4.0.0 listed this auction, so it closes with the entries that it has"),
     KEY_REVOKED("the exchange has revoked this key, so none of its entries count in this auction"),
     ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction"),
-    NO_ROOM("there is no room for more of this account's entries. The exchange can keep room with an allowance"),
+    NO_ROOM("there is no room for more of this account's entries. The exchange can keep room with an allowance,"
+            + " and an empty book still withdraws every bid"),
     LOT_WITHDRAWN("the exchange has withdrawn this lot, so no entry on it counts");
 
     private final String explanation;

@@ -175,12 +175,8 @@ public record Sealer(Cluster cluster, Digest auction) {
                 .mapToObj(i -> Entries.slot(auction, bidder.shard(), out.array(), i * Entries.SIZE))
                 .toList();
 
-        ByteBuffer commit = ByteBuffer.allocate(Entries.SIZE);
-        CurrentLayout.putCommitHeader(commit, first.revision().value(), key, Commit.of(slots));
-        commit.putLong(Entries.TAG_AT, tag);
-        CurrentLayout.putScope(commit.array(), 0, scope);
-        Unsealed nothing = unsealed(commit.array(), 0, bidder, new Content(0, 0), writeOnly, random);
-        var _ = chain(commit.array(), putCiphertexts(commit.array(), List.of(nothing), random), last);
+        byte[] header = commitHeader(key, first.revision().value(), tag, slots, scope);
+        Entries commit = sealCommit(header, bidder, last, writeOnly, random);
         List<Entries> members = inRuns(
                 IntStream.range(0, values.size()).boxed().toList(),
                 random,
@@ -188,7 +184,32 @@ public record Sealer(Cluster cluster, Digest auction) {
                         Arrays.copyOfRange(
                                 out.array(), run.getFirst() * Entries.SIZE, (run.getLast() + 1) * Entries.SIZE),
                         Collections.nCopies(run.size(), bidder)));
-        return new SealedSet(Entries.concat(members), sign(commit.array(), List.of(bidder)));
+        return new SealedSet(Entries.concat(members), commit);
+    }
+
+    /** A new commit for the empty book whose one member, a withdrawal, has been sent before. */
+    public Entries commitEmptyBook(Bidder bidder, Entries member, RandomGenerator random) {
+        if (member.count() != 1 || !member.isMember(0) || !member.isWithdrawal(0)) {
+            throw new IllegalArgumentException("an empty book has one member, which is a withdrawal");
+        }
+        List<Digest> slots = List.of(member.slot(auction, bidder.shard(), 0));
+        byte[] header = commitHeader(member.key(0), member.revision(0), member.tag(0), slots, Scope.SWEEP);
+        return sealCommit(header, bidder, Optional.empty(), false, random);
+    }
+
+    private static byte[] commitHeader(VerifyingKey key, long revision, long tag, List<Digest> slots, Scope scope) {
+        ByteBuffer commit = ByteBuffer.allocate(Entries.SIZE);
+        CurrentLayout.putCommitHeader(commit, revision, key, Commit.of(slots));
+        commit.putLong(Entries.TAG_AT, tag);
+        CurrentLayout.putScope(commit.array(), 0, scope);
+        return commit.array();
+    }
+
+    private Entries sealCommit(
+            byte[] commit, Bidder bidder, Optional<BidKey> last, boolean writeOnly, RandomGenerator random) {
+        Unsealed nothing = unsealed(commit, 0, bidder, new Content(0, 0), writeOnly, random);
+        var _ = chain(commit, putCiphertexts(commit, List.of(nothing), random), last);
+        return sign(commit, List.of(bidder));
     }
 
     /** The cents of what {@link #read} gives. */
