@@ -2,7 +2,9 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Futures;
+import gavel.client.Reader;
 import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
@@ -12,11 +14,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Which auction a command is about. Where there is only one that makes sense, it need not be named. */
 public final class AuctionOption {
@@ -27,6 +33,9 @@ public final class AuctionOption {
                     "The auction's name or id. Without it: the one that is open, or for results the one whose close came last. "
                             + "To bid you must give it, once the cluster has had another auction.")
     private @Nullable String name;
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
 
     /** By client, since a command may go on to another cluster. */
     private final Map<Client, List<AuctionInfo>> listed = new HashMap<>();
@@ -96,7 +105,7 @@ public final class AuctionOption {
     /** Takes the auctions from the cluster, or in an outage from the folder, so that a change can still be stored. */
     private void recall(Client client, Trader trader) {
         try {
-            listed.put(client, trader.auctions());
+            chooseAmong(client, trader::auctions);
         } catch (ClusterException e) {
             List<AuctionInfo> known = trader.knownAuctions();
             if (e.isRefusal()
@@ -104,12 +113,52 @@ public final class AuctionOption {
                     || (name != null && among(known, name).isEmpty())) {
                 throw e;
             }
-            listed.put(client, known);
+            chooseUnconfirmed(client, known);
         }
+    }
+
+    /** For a command that reads its auction's state by itself, and may outlast an outage. */
+    private void chooseAmong(Client client, Function<Doubt, List<AuctionInfo>> read) {
+        Doubt doubt = new Doubt();
+        List<AuctionInfo> all = read.apply(doubt);
+        if (doubt.isRaised()) {
+            chooseUnconfirmed(client, all);
+        } else {
+            listed.put(client, all);
+        }
+    }
+
+    /** The choice holds if a quorum knows of no further auction that could have been meant. An id means only one. */
+    private void chooseUnconfirmed(Client client, List<AuctionInfo> known) {
+        listed.put(client, known);
+        Set<String> ids = known.stream().map(auction -> auction.id().toString()).collect(Collectors.toSet());
+        if (name == null || !ids.contains(name)) {
+            action().confirmAtEnd(() -> isEveryCandidateAmong(client, ids));
+        }
+    }
+
+    private boolean isEveryCandidateAmong(Client client, Set<String> ids) {
+        try {
+            return Futures.await(client.reader().auctions()).stream()
+                    .filter(auction -> name == null || auction.name().equals(name))
+                    .allMatch(auction -> ids.contains(auction.id().toString()));
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    private ClusterAction action() {
+        return (ClusterAction) command.userObject();
+    }
+
+    private Reader reader(Client client) {
+        return client.reader().despite(action().doubt());
     }
 
     /** For waiting: one that is being opened, or else the open one, or else as for results. */
     public AuctionInfo awaited(Client client) {
+        chooseAmong(
+                client, doubt -> Futures.await(client.reader().despite(doubt).auctions()));
         if (name != null) {
             return named(client, name);
         }
@@ -135,7 +184,7 @@ public final class AuctionOption {
         try {
             return Optional.ofNullable(listed.get(client))
                     .flatMap(all -> among(all, word))
-                    .orElseGet(() -> Futures.await(client.reader().auction(word)));
+                    .orElseGet(() -> Futures.await(reader(client).auction(word)));
         } catch (ClusterException e) {
             if (!e.isRefusal()) {
                 throw e;
@@ -160,8 +209,8 @@ public final class AuctionOption {
     }
 
     private List<AuctionInfo> all(Client client) {
-        List<AuctionInfo> all = listed.computeIfAbsent(
-                client, _ -> Futures.await(client.reader().auctions()));
+        List<AuctionInfo> all =
+                listed.computeIfAbsent(client, _ -> Futures.await(reader(client).auctions()));
         if (all.isEmpty()) {
             throw new Failure(Exit.FAILED, explained(client, "no auction is listed"));
         }
@@ -177,6 +226,7 @@ public final class AuctionOption {
     /** A cluster that cannot say is taken to be current, so that the folder can be read in an outage. */
     private static void requireCurrent(Client client) {
         ClusterAction.requireCurrent(client.reader()
+                .despite(new Doubt())
                 .successor()
                 .orTimeout(Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                 .exceptionally(_ -> Optional.empty())
@@ -198,14 +248,14 @@ public final class AuctionOption {
     }
 
     private AuctionInfo latestDue(Client client) {
-        var successor = client.reader().successor();
+        var successor = reader(client).successor();
         AuctionInfo due = latestDue(all(client), Futures.await(client.reader().clockNs()));
         ClusterAction.requireCurrent(Futures.await(successor));
-        if (due.hasEnded() && client.answersWithoutQuorum() > 0) {
+        if (due.hasEnded() && action().doubt().isRaised()) {
             throw new Failure(
                     Exit.UNAVAILABLE,
                     "the validators hear no quorum, and may not know of an auction after %s. To see it all the same, give --auction %s"
-                            .formatted(due.name(), due.name()));
+                            .formatted(due.name(), due.id()));
         }
         return due;
     }

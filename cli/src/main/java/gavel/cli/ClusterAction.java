@@ -2,24 +2,33 @@ package gavel.cli;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Network;
 import gavel.client.Successors;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /**
  * A command that talks to the cluster. If it is refused by one that has handed over, and which therefore took nothing from
  * it, it runs again at the successor. So a command that succeeds pays nothing for following handovers.
+ *
+ * <p>Its reads fail without a quorum, unless they are given its {@link #doubt}. Once that is raised it cannot succeed.
  */
 public abstract class ClusterAction extends Action {
+    private static final String OUT_OF_DATE = "This may be out of date: no quorum has confirmed what it rests on.";
+
     @Mixin
     private ClusterOption cluster;
 
     private @Nullable Successors successors;
+    private Doubt doubt = new Doubt();
+    private boolean refusalIsInDoubt;
+    private BooleanSupplier choiceHolds = () -> true;
 
     protected abstract Exit run(Client client) throws Exception;
 
@@ -39,7 +48,7 @@ public abstract class ClusterAction extends Action {
             try (Network network = new Network(known.getLast())) {
                 Client client = network.client();
                 try {
-                    return run(client);
+                    return runOnce(client);
                 } catch (Failure | ClusterException e) {
                     if (!isRefusal(e) || !advance(client)) {
                         return runAtEarlier(known, e);
@@ -49,6 +58,38 @@ public abstract class ClusterAction extends Action {
         }
     }
 
+    /** For the reads whose answer is worth having even if it may be out of date. */
+    protected final Doubt doubt() {
+        return doubt;
+    }
+
+    /** For a command that no longer relies on what it has read so far. */
+    protected final void dropDoubt() {
+        doubt = new Doubt();
+    }
+
+    /** For a command that chose its auction without a quorum, and may last until one can confirm the choice. */
+    final void confirmAtEnd(BooleanSupplier choiceHolds) {
+        this.choiceHolds = choiceHolds;
+    }
+
+    private Exit runOnce(Client client) throws Exception {
+        dropDoubt();
+        confirmAtEnd(() -> true);
+        Exit exit;
+        try {
+            exit = run(client);
+        } catch (Failure | ClusterException e) {
+            refusalIsInDoubt = isRefusal(e) && (doubt.isRaised() || !choiceHolds.getAsBoolean());
+            throw e;
+        }
+        if (!doubt.isRaised() && (exit != Exit.OK || choiceHolds.getAsBoolean())) {
+            return exit;
+        }
+        note(OUT_OF_DATE);
+        return exit == Exit.OK ? Exit.UNAVAILABLE : exit;
+    }
+
     /** Whether the client's cluster has proved a handover, so that a refusal now leads on to its successor. */
     protected final boolean advance(Client client) {
         return successors != null && successors.advance(client);
@@ -56,8 +97,8 @@ public abstract class ClusterAction extends Action {
 
     private Exit runAtLatest(List<Cluster> known) throws Exception {
         try (Network network = new Network(known.getLast())) {
-            return run(network.client());
-        } catch (Failure e) {
+            return runOnce(network.client());
+        } catch (Failure | ClusterException e) {
             return runAtEarlier(known, e);
         }
     }
@@ -65,6 +106,10 @@ public abstract class ClusterAction extends Action {
     /** An auction stays with the cluster that held it. */
     private Exit runAtEarlier(List<Cluster> known, RuntimeException failure) throws Exception {
         if (!(failure instanceof Failure.EarlierAuction) || known.size() == 1) {
+            if (refusalIsInDoubt) {
+                note(OUT_OF_DATE);
+                throw new Failure(Exit.UNAVAILABLE, String.valueOf(failure.getMessage()));
+            }
             throw failure;
         }
         List<Cluster> earlier = known.subList(0, known.size() - 1);
@@ -84,14 +129,5 @@ public abstract class ClusterAction extends Action {
             throw new Failure(
                     Exit.FAILED, "this cluster has handed over to cluster " + heir + ", and takes nothing more");
         });
-    }
-
-    /** Ends a command that has shown the ledger's present state, which only a quorum can vouch for. */
-    protected final Exit unlessOutOfDate(Client client) {
-        if (client.answersWithoutQuorum() == 0) {
-            return Exit.OK;
-        }
-        note("This may be out of date: it is the word of validators that hear no quorum.");
-        return Exit.UNAVAILABLE;
     }
 }

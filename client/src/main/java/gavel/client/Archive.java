@@ -37,7 +37,9 @@ public final class Archive {
 
     /** Where in the log the auction ended, by the word of 2q - n validators. */
     public CompletableFuture<Ended> ended(Digest auction) {
-        return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class)).agreed();
+        return new Inquiry<>(client, 0, Call.get(Urls.end(auction)), reply -> reply.as(Ended.class))
+                .lasting(_ -> true)
+                .agreed();
     }
 
     /** {@code credential} is the exchange's, here and in every other method. */

@@ -7,13 +7,15 @@ import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Pass;
 import gavel.wire.Digest;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
@@ -22,6 +24,7 @@ import java.util.function.Function;
  */
 public final class Client implements AutoCloseable {
     final QuestionSignatures questionSignatures = new QuestionSignatures();
+    final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
 
     private final Network network;
     private final Loop loop;
@@ -29,14 +32,14 @@ public final class Client implements AutoCloseable {
     private final Map<Integer, Links> links = new ConcurrentHashMap<>(2);
     private final Reader reader;
     private final ClusterClock clock;
-    private final AtomicLong answersWithoutQuorum = new AtomicLong();
+
     private volatile boolean closed;
 
     Client(Network network, Loop loop, int connections) {
         this.network = network;
         this.loop = loop;
         this.connections = connections;
-        this.reader = new Reader(this, new Credential.None());
+        this.reader = new Reader(this, new Credential.None(), Optional.empty());
         this.clock = new ClusterClock(this);
     }
 
@@ -80,14 +83,6 @@ public final class Client implements AutoCloseable {
 
     public ClusterClock clock() {
         return clock;
-    }
-
-    /**
-     * How many reads have taken the word of validators that heard no quorum, and so may lack the latest orders. A read
-     * during which this stays the same reflects every order confirmed before it.
-     */
-    public long answersWithoutQuorum() {
-        return answersWithoutQuorum.get();
     }
 
     /** What an auditor reads. */
@@ -151,10 +146,6 @@ public final class Client implements AutoCloseable {
         return links.computeIfAbsent(
                 shard,
                 _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs));
-    }
-
-    void countAnswerWithoutQuorum() {
-        answersWithoutQuorum.incrementAndGet();
     }
 
     Flaws flaws() {

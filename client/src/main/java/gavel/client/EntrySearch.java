@@ -190,7 +190,7 @@ final class EntrySearch {
                     .get();
             long answeredNs = System.nanoTime();
             if (reply.blamesRequest()) {
-                throw new ClusterException(!reply.isUnsureOfAbsence(), reply.problem());
+                throw new ClusterException(!reply.withoutQuorum(), reply.problem());
             }
             if (reply.isBusy()) {
                 trouble = "validator " + validator + ": " + reply.problem();

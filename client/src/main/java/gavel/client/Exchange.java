@@ -133,11 +133,9 @@ public final class Exchange {
 
     private CompletableFuture<Long> heightWithOrWithoutQuorum() {
         CompletableFuture<Long> proved = provedHeight();
-        if (client.answersWithoutQuorum() > 0) {
-            return proved;
-        }
+
         CompletableFuture<Long> either =
-                height().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
+                height(heights()).orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
         var _ = either.whenComplete((_, _) -> proved.cancel(false));
         return either;
     }
@@ -202,11 +200,20 @@ public final class Exchange {
 
     /** The payouts that wait and the latest that were made, oldest first: all of them, or those with one reference. */
     public CompletableFuture<List<Payout>> payouts(Optional<String> reference) {
+        return payouts(reference, Optional.empty());
+    }
+
+    /** The same for an outage, as {@link Reader#despite} reads. */
+    public CompletableFuture<List<Payout>> payouts(Optional<String> reference, Doubt doubt) {
+        return payouts(reference, Optional.of(doubt));
+    }
+
+    private CompletableFuture<List<Payout>> payouts(Optional<String> reference, Optional<Doubt> doubt) {
         String filter = reference
                 .map(name -> "&reference=" + Names.check("reference", name))
                 .orElse("");
         return Paging.list(
-                from -> ask(Urls.PAYOUTS + "?from=" + from + filter, Replies.Payouts.class),
+                from -> ask(Urls.PAYOUTS + "?from=" + from + filter, Replies.Payouts.class, doubt),
                 Replies.Payouts::payouts,
                 Replies.Payouts::next);
     }
@@ -217,7 +224,7 @@ public final class Exchange {
      * that validators already hold is logged first.
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
-        return Futures.then(height(), height -> send(sign(new Order.After(height, instruction))));
+        return Futures.then(height(heights().patiently()), height -> send(sign(new Order.After(height, instruction))));
     }
 
     /**
@@ -241,18 +248,20 @@ public final class Exchange {
                         .orElseGet(() -> loggedNames(names, height + 1)));
     }
 
-    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
-    private CompletableFuture<Long> height() {
-        Function<List<Long>, Figures<Long>> figures = heights -> Figures.of(heights.stream(), cluster.overlap());
-        Inquiry<Long> asked = new Inquiry<>(
+    private Inquiry<Long> heights() {
+        return new Inquiry<>(
                 client,
                 0,
                 Call.get(Urls.HEIGHT),
-                reply -> Reader.verified(reply.as(Replies.Height.class), !reply.withoutQuorum())
-                        .height());
+                reply -> reply.as(Replies.Height.class).height());
+    }
+
+    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
+    private CompletableFuture<Long> height(Inquiry<Long> asked) {
+        Function<List<Long>, Figures<Long>> figures = heights -> Figures.of(heights.stream(), cluster.overlap());
+
         return Futures.map(
-                asked.patiently()
-                        .until(heights -> figures.apply(heights).isBetweenHonestViews())
+                asked.until(heights -> figures.apply(heights).isBetweenHonestViews())
                         .agreed(_ -> true),
                 heights -> figures.apply(heights).reached());
     }
@@ -279,13 +288,17 @@ public final class Exchange {
 
     private CompletableFuture<Boolean> areListed(Instruction.ListAuction terms) {
         return Futures.map(
-                ask(Urls.terms(terms.listing().id(cluster)), Replies.Terms.class),
+                ask(Urls.terms(terms.listing().id(cluster)), Replies.Terms.class, Optional.empty()),
                 listed -> listed.digest().equals(terms.digest()));
     }
 
-    private <T> CompletableFuture<T> ask(String url, Class<T> type) {
+    private <T> CompletableFuture<T> ask(String url, Class<T> type, Optional<Doubt> doubt) {
         return client.withPass(
-                Call.get(url), key, call -> new Inquiry<>(client, 0, call, reply -> reply.as(type)).agreed());
+                Call.get(url),
+                key,
+                call -> new Inquiry<>(client, 0, call, reply -> reply.as(type))
+                        .despite(doubt)
+                        .agreed());
     }
 
     private Order sign(Order.Content content) {

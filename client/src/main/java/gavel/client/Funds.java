@@ -9,6 +9,7 @@ import gavel.protocol.api.Balance;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads balances. Validators agree on all of one but what is held, which each counts as the bids arrive. */
-record Funds(Client client) {
+record Funds(Client client, Optional<Doubt> doubt) {
     CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
         Call call = Call.get(Urls.account(Names.check("account", account)) + query);
         return Futures.map(
@@ -83,6 +84,6 @@ record Funds(Client client) {
     }
 
     private <T> Inquiry<T> ask(int shard, Call call, Class<T> type) {
-        return new Inquiry<>(client, shard, call, reply -> reply.as(type));
+        return new Inquiry<>(client, shard, call, reply -> reply.as(type)).despite(doubt);
     }
 }

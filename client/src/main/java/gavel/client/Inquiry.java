@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 /**
  * Puts one question to as few validators as will settle it. An answer that carries its own proof takes one validator.
  * Any other, a refusal included, takes the same word from 2q - n, which is more than may lie. Validators that hear no
- * quorum count only once there is nobody else to ask.
+ * quorum count only for what is {@link #lasting}, or {@link #despite} a doubt.
  */
 final class Inquiry<T> {
     /** How long a long poll stays with one validator, and so the longest that a silent one can delay a reader. */
@@ -46,11 +46,13 @@ final class Inquiry<T> {
     private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
 
     /** What a refusal claims. */
-    private record Refusal(int status, String detail, boolean unsure) {
+    private record Refusal(int status, String detail) {
         ClusterException explain() {
-            return unsure
-                    ? new ClusterException(false, detail + ", as far as validators that hear no quorum know")
-                    : new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
+            return new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
+        }
+
+        ClusterException explainWithoutQuorum() {
+            return new ClusterException(false, detail + ", as far as validators that hear no quorum know");
         }
     }
 
@@ -63,6 +65,8 @@ final class Inquiry<T> {
     private Function<T, ?> claim = _ -> true;
     private Optional<Predicate<T>> isProof = Optional.empty();
     private Predicate<List<T>> suffice = _ -> true;
+    private Predicate<T> isLasting = _ -> false;
+    private Optional<Doubt> doubt = Optional.empty();
     private int fewest;
     private boolean makingDo;
     private boolean polling;
@@ -78,13 +82,17 @@ final class Inquiry<T> {
         final long startNs = System.nanoTime();
         final List<Integer> unasked = new ArrayList<>();
         final Map<Object, List<T>> answers = new HashMap<>();
-        final Map<Refusal, Integer> refusals = new HashMap<>();
+
         /** Those of them whose validators hear a quorum. */
         final Map<Object, List<T>> current = new HashMap<>();
+
+        final Map<Refusal, Integer> refusals = new HashMap<>();
+        final Map<Refusal, Integer> refusalsWithoutQuorum = new HashMap<>();
 
         int flying;
         int overdue;
         int heard;
+        int withoutQuorum;
         int archived;
         int notYet;
 
@@ -149,6 +157,18 @@ final class Inquiry<T> {
         return this;
     }
 
+    /** Names the answers that no later order can make untrue. */
+    Inquiry<T> lasting(Predicate<T> isLasting) {
+        this.isLasting = isLasting;
+        return this;
+    }
+
+    /** With a doubt to raise, it takes the word of validators that hear no quorum once there is nobody else to ask. */
+    Inquiry<T> despite(Optional<Doubt> doubt) {
+        this.doubt = doubt;
+        return this;
+    }
+
     /** Answers from at least 2q - n validators whose {@code claim}s are equal. */
     CompletableFuture<List<T>> agreed(Function<T, ?> claim) {
         this.claim = claim;
@@ -185,17 +205,25 @@ final class Inquiry<T> {
         boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
         // Without a quorum too few may be up for any answers to suffice, and the caller is told so.
         boolean allHeard = round.unasked.isEmpty() && round.overdue == round.flying;
-        boolean lacksQuorum = !round.current.equals(round.answers);
+        boolean takesDoubt = allHeard && doubt.isPresent();
+        Optional<Refusal> unsure = round.refusalsWithoutQuorum.entrySet().stream()
+                .filter(said -> said.getValue() >= overlap)
+                .map(Map.Entry::getKey)
+                .findAny();
         if (allHeard && makingDo && agreeing >= overlap) {
             result.complete(List.copyOf(current));
-        } else if (allHeard && lacksQuorum && most(round.answers).size() >= overlap) {
-            client.countAnswerWithoutQuorum();
+        } else if (takesDoubt && round.withoutQuorum > 0 && most(round.answers).size() >= overlap) {
+            doubt.orElseThrow().raise();
             result.complete(List.copyOf(most(round.answers)));
+        } else if ((takesDoubt || hopeless) && unsure.isPresent()) {
+            result.completeExceptionally(unsure.get().explainWithoutQuorum());
         } else if (hopeless && round.archived >= overlap) {
             result.completeExceptionally(new ClusterException(
                     true, "the auction's bids are archived; ask an administrator to bring them back"));
         } else if (links.isClosed()
-                || (hopeless && !polling && (round.heard < overlap || stale || round.number == ROUNDS))) {
+                || (hopeless
+                        && !polling
+                        && (round.heard - round.withoutQuorum < overlap || stale || round.number == ROUNDS))) {
             result.completeExceptionally(new ClusterException(false, failure()));
         } else if (hopeless) {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
@@ -252,11 +280,14 @@ final class Inquiry<T> {
             };
         }
         if (reply.blamesRequest()) {
-            Refusal refusal = new Refusal(reply.status(), reply.problem(), reply.isUnsureOfAbsence());
+            Refusal refusal = new Refusal(reply.status(), reply.problem());
             return () -> {
                 asked.heard++;
                 trouble = refusal.detail();
-                if (asked.refusals.merge(refusal, 1, Integer::sum) == overlap) {
+                if (reply.withoutQuorum()) {
+                    asked.withoutQuorum++;
+                    asked.refusalsWithoutQuorum.merge(refusal, 1, Integer::sum);
+                } else if (asked.refusals.merge(refusal, 1, Integer::sum) == overlap) {
                     result.completeExceptionally(refusal.explain());
                 }
             };
@@ -266,10 +297,13 @@ final class Inquiry<T> {
             return () -> result.complete(List.of(answer));
         }
         Object claimed = claim.apply(answer);
+        boolean mayBeOutOfDate = reply.withoutQuorum() && !isLasting.test(answer);
         return () -> {
             asked.heard++;
             asked.answers.computeIfAbsent(claimed, _ -> new ArrayList<>()).add(answer);
-            if (!reply.withoutQuorum()) {
+            if (mayBeOutOfDate) {
+                asked.withoutQuorum++;
+            } else {
                 List<T> alike = asked.current.computeIfAbsent(claimed, _ -> new ArrayList<>());
                 alike.add(answer);
                 if (alike.size() >= overlap && suffice.test(alike)) {
@@ -286,6 +320,10 @@ final class Inquiry<T> {
     }
 
     private String failure() {
+        if (round.withoutQuorum > 0 && round.heard - round.withoutQuorum < overlap) {
+            return "%d validators must answer, and of the %d that did, %d hear no quorum"
+                    .formatted(overlap, round.heard, round.withoutQuorum);
+        }
         if (isProof.isPresent() && round.answers.isEmpty()) {
             return "no validator gave an answer that verifies (" + trouble + ")";
         }

@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,7 +42,7 @@ import java.util.stream.IntStream;
 
 /**
  * Reads from the cluster, trusting no single validator. What has a proof is verified against the cluster file, and the
- * rest is the word of 2q - n validators. A future fails with a {@link ClusterException}.
+ * rest is the word of 2q - n validators that hear a quorum. A future fails with a {@link ClusterException}.
  */
 public final class Reader {
 
@@ -57,19 +56,27 @@ public final class Reader {
     private final Cluster cluster;
     private final Funds funds;
     private final Credential credential;
+    private final Optional<Doubt> doubt;
     /** Open auctions that matched their listings, which are too large to fetch at every poll. */
-    private final Set<AuctionInfo> matched = ConcurrentHashMap.newKeySet();
+    private final Set<AuctionInfo> matched;
 
-    Reader(Client client, Credential credential) {
+    Reader(Client client, Credential credential, Optional<Doubt> doubt) {
         this.credential = credential;
+        this.doubt = doubt;
         this.client = client;
         this.cluster = client.cluster();
-        this.funds = new Funds(client);
+        this.matched = client.matchedAuctions;
+        this.funds = new Funds(client, doubt);
     }
 
     /** A reader of confidential auctions too: of an account's own {@link #fates} with its key, and of all rows and shares with the exchange's. */
     public Reader as(SigningKey key) {
-        return new Reader(client, new Credential.Key(key));
+        return new Reader(client, new Credential.Key(key), doubt);
+    }
+
+    /** A reader for an outage. If only validators that hear no quorum answer, it takes their word and raises the doubt. */
+    public Reader despite(Doubt doubt) {
+        return new Reader(client, credential, Optional.of(doubt));
     }
 
     /** One process's own word, unverified. */
@@ -118,6 +125,7 @@ public final class Reader {
                 ? CompletableFuture.completedFuture(false)
                 : Futures.map(
                         ask(0, Call.get(Urls.INHERITANCE), Replies.Inheritance.class)
+                                .lasting(said -> !said.awaited())
                                 .agreed(),
                         Replies.Inheritance::awaited);
     }
@@ -164,7 +172,10 @@ public final class Reader {
             return verified(
                     info, info.name().equals(nameOrId) || info.id().toString().equals(nameOrId));
         });
-        return Futures.then(asked.agreed(), this::confirmed);
+        return Futures.then(
+                asked.lasting(info -> info.hasEnded() && info.id().toString().equals(nameOrId))
+                        .agreed(),
+                this::confirmed);
     }
 
     /**
@@ -210,6 +221,7 @@ public final class Reader {
                     AuctionInfo info = reply.as(AuctionInfo.class);
                     return verified(info, info.hasEnded());
                 })
+                .lasting(_ -> true)
                 .patiently()
                 .agreed();
     }
@@ -387,8 +399,8 @@ public final class Reader {
     }
 
     /**
-     * Every account's balance, for the exchange. What is held lies between honest validators' views, but may be lower in
-     * one of the {@link Client#answersWithoutQuorum}.
+     * Every account's balance, for the exchange. What is held lies between honest validators' views, but may be lower
+     * {@link #despite} a doubt.
      *
      * @param after an auction that has ended, and whose end the balances must include
      */
@@ -439,6 +451,6 @@ public final class Reader {
     }
 
     private <T> Inquiry<T> inquire(int shard, Call call, Function<Reply, T> read) {
-        return new Inquiry<>(client, shard, call, read);
+        return new Inquiry<>(client, shard, call, read).despite(doubt);
     }
 }

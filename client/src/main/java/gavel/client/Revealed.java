@@ -151,8 +151,9 @@ record Revealed(Client client, Summary trusted, Credential credential) {
         return credential.show(
                 client,
                 call,
-                shown -> settle.apply(
-                        new Inquiry<>(client, shard, shown, reply -> readFates(slots, reply)).patiently()));
+                shown -> settle.apply(new Inquiry<>(client, shard, shown, reply -> readFates(slots, reply))
+                        .lasting(_ -> true)
+                        .patiently()));
     }
 
     private List<Fate> readFates(List<Digest> slots, Reply reply) {

@@ -73,7 +73,9 @@ public final class Successors {
         }
         Optional<HandoverProof> proof;
         try {
-            proof = Futures.await(client.reader().handover().orTimeout(PATIENCE_S, TimeUnit.SECONDS));
+            // Without a quorum it is taken to be current anyway, so there is nothing to wait for.
+            proof = Futures.await(
+                    client.reader().despite(new Doubt()).handover().orTimeout(PATIENCE_S, TimeUnit.SECONDS));
         } catch (ClusterException _) {
             return false;
         }

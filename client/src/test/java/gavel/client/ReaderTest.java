@@ -82,9 +82,9 @@ class ReaderTest extends OnScriptedCluster {
     @Test
     void norSayThatThereIsNoQuorum() {
         lieFirst(asked -> asked.replyWithoutQuorum(TRUE), asked -> asked.reply(TRUE));
-        Client client = network.client();
-        assertThat(client.reader().auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
-        assertThat(client.answersWithoutQuorum()).isZero();
+        Doubt doubt = new Doubt();
+        assertThat(reader.despite(doubt).auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
+        assertThat(doubt.isRaised()).isFalse();
     }
 
     /** Each claims to be validator 1. */
@@ -140,11 +140,11 @@ class ReaderTest extends OnScriptedCluster {
             Balance view = viewOf(asked, 0).withHeld(new Money(asked.validator() % 2 == 0 ? 100 : 150));
             asked.replyWithoutQuorum(new Replies.Balances(List.of(view), Optional.empty()));
         };
-        Client client = network.client();
-        assertThat(client.reader().balances(KEY, Optional.empty()).join())
+        Doubt doubt = new Doubt();
+        assertThat(reader.despite(doubt).balances(KEY, Optional.empty()).join())
                 .extracting(Balance::held)
                 .containsExactly(new Money(100));
-        assertThat(client.answersWithoutQuorum()).isOne();
+        assertThat(doubt.isRaised()).isTrue();
     }
 
     /** The first to be asked lie, and no two of the honest agree, as while bids arrive. */

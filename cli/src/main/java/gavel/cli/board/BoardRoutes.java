@@ -2,6 +2,7 @@ package gavel.cli.board;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Reader;
 import gavel.node.web.Board;
 import gavel.node.web.LoopbackServer;
@@ -44,10 +45,7 @@ final class BoardRoutes {
 
     void mount(Router router) {
         Board.mountPage(router, client.cluster());
-        serve(
-                router,
-                Urls.AUCTIONS,
-                _ -> reader.auctions().thenApply(all -> new Replies.Auctions(all, Optional.empty())));
+        serve(router, Urls.AUCTIONS, this::auctions);
         serve(router, AUCTION + "/listing", http -> reader.listing(auction(http)));
         serve(router, AUCTION + "/result", http -> polled(http, reader.result(auction(http))));
         serve(router, AUCTION + "/lots/:lot", http -> polled(http, reader.lot(auction(http), number(http, "lot"))));
@@ -56,6 +54,16 @@ final class BoardRoutes {
             serve(router, shard + Urls.STATUS, http -> Survey.of(client, number(http, "shard")));
             serve(router, shard + AUCTION + "/rows", this::rows);
         }
+    }
+
+    private CompletableFuture<Replies.Auctions> auctions(RoutingContext http) {
+        Doubt doubt = new Doubt();
+        return reader.despite(doubt).auctions().thenApply(all -> {
+            if (doubt.isRaised()) {
+                http.response().putHeader(Urls.WITHOUT_QUORUM_HEADER, "true");
+            }
+            return new Replies.Auctions(all, Optional.empty());
+        });
     }
 
     private CompletableFuture<Replies.Pages> rows(RoutingContext http) {

@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.QuorumWatch;
 import gavel.client.Times;
@@ -60,22 +61,27 @@ final class Desk {
     }
 
     Overview overview() {
-        CompletableFuture<List<AuctionInfo>> auctions =
-                CompletableFuture.supplyAsync(trader::auctions, Thread::startVirtualThread);
-        CompletableFuture<Optional<Digest>> successor = client.reader().successor();
+        // The folder learns the auctions even without a quorum, so that the stored overview has them.
+        Doubt doubt = new Doubt();
+        CompletableFuture<List<AuctionInfo>> listed =
+                CompletableFuture.supplyAsync(() -> trader.auctions(doubt), Thread::startVirtualThread);
+        CompletableFuture<Optional<Digest>> successor =
+                client.reader().despite(doubt).successor();
         clockAheadNs = Optional.of(Futures.await(client.reader().clockNs()) - Times.nowNs());
         if (Futures.await(successor).isPresent()) {
             return shifts.after(this).overview();
         }
+        List<AuctionInfo> auctions = Futures.join(listed);
+        doubt.throwIfRaised();
         try {
             Balance balance = trader.account().balance();
             Funds funds = new Funds(balance.free(), balance.held(), balance.charged());
-            return overview(Futures.join(auctions), Optional.of(funds), Optional.empty());
+            return overview(auctions, Optional.of(funds), Optional.empty());
         } catch (ClusterException e) {
             if (!e.isRefusal()) {
                 throw e;
             }
-            return overview(Futures.join(auctions), Optional.empty(), Optional.ofNullable(e.getMessage()));
+            return overview(auctions, Optional.empty(), Optional.ofNullable(e.getMessage()));
         }
     }
 
@@ -139,9 +145,13 @@ final class Desk {
     }
 
     private AuctionInfo auction(Digest id) {
+        Doubt doubt = new Doubt();
         return find(id, trader.knownAuctions())
-                .or(() -> find(id, trader.auctions()))
-                .orElseThrow(() -> new IllegalArgumentException("no auction has the id " + id));
+                .or(() -> find(id, trader.auctions(doubt)))
+                .orElseThrow(() -> {
+                    doubt.throwIfRaised();
+                    return new IllegalArgumentException("no auction has the id " + id);
+                });
     }
 
     private static Optional<AuctionInfo> find(Digest id, List<AuctionInfo> auctions) {

@@ -1,7 +1,6 @@
 package gavel.cli.exchange;
 
 import gavel.cli.Exit;
-import gavel.cli.Failure;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -62,9 +61,7 @@ final class AccountOrders {
             Map<String, Optional<Money>> deposits =
                     Futures.await(client.reader().balances(key(), Optional.empty())).stream()
                             .collect(Collectors.toMap(Balance::account, Balance::deposit));
-            if (client.answersWithoutQuorum() > 0) {
-                throw new Failure(Exit.UNAVAILABLE, "nothing was ordered, since the validators hear no quorum");
-            }
+
             return accounts.stream()
                     .map(one -> new Instruction.Enrolment(
                             one.account(), one.key(), deposits.getOrDefault(one.account(), Optional.empty())))

@@ -8,6 +8,7 @@ import gavel.client.ClusterException;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Imports;
+import gavel.client.Reader;
 import gavel.client.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -33,12 +34,6 @@ final class AuctionOrders {
     private static final String REASON = "Why, in one line. Everyone can read it.";
 
     private AuctionOrders() {}
-
-    /** No listing takes such a name now, but one that a release up to 3.0.0 listed may be open. */
-    private static boolean isInherited(Client client, String name) {
-        return client.cluster().roster().epoch() > 1
-                && Futures.await(client.reader().isInheritedName(name));
-    }
 
     abstract static class Offering extends Cancelling {
         record Listed(boolean changed, Digest auction, String name, long closeNs, int lots) {}
@@ -100,9 +95,10 @@ final class AuctionOrders {
          * be on its way, and a refusal that the ledger has not seen would not end it.
          */
         final IllegalArgumentException refusal(Client client, String why) {
-            Optional<Digest> cancelled = mayHaveCancelled(client, name);
+            Optional<Digest> cancelled;
             Exchange exchange = client.exchange(key());
             try {
+                cancelled = mayHaveCancelled(client, name);
                 cancelled.ifPresent(auction -> Futures.await(exchange.order(Instruction.Drop.cancellations(auction))));
                 var _ = Futures.await(exchange.order(Instruction.Drop.listings(name)));
             } catch (ClusterException e) {
@@ -120,7 +116,7 @@ final class AuctionOrders {
         /** Traders' programs carry their bids from a cancelled listing into the next one of its name. */
         private void requireNoWiderDisclosure(Client client, Listing listing) {
             boolean wider = !listing.isConfidential()
-                    && Futures.await(client.reader().auctions()).reversed().stream()
+                    && Futures.await(reader(client).auctions()).reversed().stream()
                             .filter(auction -> auction.name().equals(name))
                             .limit(1)
                             .anyMatch(latest -> latest.stage() != Stage.SETTLED
@@ -134,7 +130,7 @@ final class AuctionOrders {
         }
 
         @Override
-        protected final Exit run(Client client) {
+        final Exit give(Client client) {
             List<Imports.Offered> lots = rows(Imports.LOTS, file);
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
@@ -182,6 +178,12 @@ final class AuctionOrders {
             description = "List an auction. The reserves are sealed on this machine.",
             footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'")
     static final class ListLots extends Offering {
+        /** A listing cannot be held, so it has no use for an answer that may be out of date. */
+        @Override
+        Reader reader(Client client) {
+            return client.reader();
+        }
+
         /** A close that counts from now would name another auction next time. */
         @Override
         String howToRepeat() {
@@ -229,14 +231,14 @@ final class AuctionOrders {
         /** A forgotten option must not change the market under traders who place their bids again. */
         @Override
         MarketRules usualRules(Client client, String name) {
-            Digest latest = Futures.await(client.reader().auction(name)).id();
+            Digest latest = Futures.await(reader(client).auction(name)).id();
             return Futures.await(client.reader().listing(latest)).market();
         }
 
         @Override
         void makeWay(Client client, Listing listing) {
-            List<AuctionInfo> all = Futures.await(client.reader().auctions());
-            AuctionInfo old = Futures.await(client.reader().auction(listing.name()));
+            List<AuctionInfo> all = Futures.await(reader(client).auctions());
+            AuctionInfo old = Futures.await(reader(client).auction(listing.name()));
             if (!old.name().equals(listing.name())) {
                 throw new IllegalArgumentException("nothing was changed: that is an id, so give --name %s --id %s"
                         .formatted(old.name(), old.id()));
@@ -269,13 +271,6 @@ final class AuctionOrders {
             });
             if (cancel(client, old, reason)) {
                 note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
-                return;
-            }
-            // What was read above may have come from validators that heard no quorum.
-            List<AuctionInfo> now = Futures.await(client.reader().auctions());
-            AuctionInfo latest = listings(now, old.name()).getLast();
-            if (!latest.id().equals(id)) {
-                refuseUnlessMeant(client, now, latest);
             }
         }
 
@@ -331,10 +326,10 @@ final class AuctionOrders {
         private String reason;
 
         @Override
-        protected Exit run(Client client) {
+        Exit give(Client client) {
             AuctionInfo auction;
             try {
-                auction = Futures.await(client.reader().auction(name));
+                auction = Futures.await(reader(client).auction(name));
             } catch (ClusterException e) {
                 if (e.isRefusal()) {
                     throw e;
@@ -371,7 +366,7 @@ final class AuctionOrders {
          * were first given for. One that was cancelled for another reason is this one, postponed.
          */
         private void refuseARepeatForANamesake(Client client, AuctionInfo auction) {
-            Futures.await(client.reader().auctions()).reversed().stream()
+            Futures.await(reader(client).auctions()).reversed().stream()
                     .filter(other -> other.name().equals(name) && other.hasEnded())
                     .filter(other -> other.reason().map(reason::equals).orElse(true))
                     .findFirst()

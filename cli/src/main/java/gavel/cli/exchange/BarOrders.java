@@ -105,7 +105,7 @@ final class BarOrders {
             footer = "  gavel exchange suspend hydro")
     static final class Suspend extends Barring {
         @Override
-        protected Exit run(Client client) {
+        Exit give(Client client) {
             return report(
                     client,
                     client.exchange(key()).suspend(account),
@@ -155,7 +155,7 @@ final class BarOrders {
         private boolean revoke;
 
         @Override
-        protected Exit run(Client client) {
+        Exit give(Client client) {
             VerifyingKey replacement = Imports.key(newKey);
             if (planned && revoke) {
                 throw new IllegalArgumentException("give --planned or --revoke, and not both");

@@ -8,6 +8,7 @@ import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.LotRows;
+import gavel.client.Reader;
 import gavel.client.WholeDay;
 import gavel.client.sheet.Report;
 import gavel.protocol.Money;
@@ -42,8 +43,9 @@ final class Books {
 
         @Override
         protected Exit run(Client client) {
-            var successor = client.reader().successor();
-            List<Balance> balances = Futures.await(client.reader().countedBalances(key())).stream()
+            Reader reader = client.reader().despite(doubt());
+            var successor = reader.successor();
+            List<Balance> balances = Futures.await(reader.countedBalances(key())).stream()
                     .sorted(Comparator.comparing(Balance::account))
                     .toList();
             requireCurrent(Futures.await(successor));
@@ -78,7 +80,7 @@ final class Books {
                 note("The deposits of these accounts exceed their funds, so some of their bids may be unfunded: "
                         + String.join(", ", overdrawn) + ".");
             }
-            return unlessOutOfDate(client);
+            return Exit.OK;
         }
     }
 
@@ -95,12 +97,12 @@ final class Books {
 
         @Override
         protected Exit run(Client client) {
-            requireCurrent(Futures.await(client.reader().successor()));
-            PayoutReport report =
-                    PayoutReport.of(Futures.await(client.exchange(key()).payouts(Optional.ofNullable(reference))));
+            requireCurrent(Futures.await(client.reader().despite(doubt()).successor()));
+            PayoutReport report = PayoutReport.of(
+                    Futures.await(client.exchange(key()).payouts(Optional.ofNullable(reference), doubt())));
             if (reference != null && report.lines().isEmpty()) {
                 throw new Failure(
-                        unlessOutOfDate(client) == Exit.OK ? Exit.FAILED : Exit.UNAVAILABLE,
+                        Exit.FAILED,
                         "the ledger has no record of a payout named " + reference
                                 + unrecorded(client).map(". "::concat).orElse(""));
             }
@@ -112,23 +114,23 @@ final class Books {
                             : PayoutReport.columns().versioned(),
                     report.lines(),
                     report.lines().isEmpty() ? unrecorded(client).orElse("No payout is on record.") : report.summary());
-            return unlessOutOfDate(client);
+            return Exit.OK;
         }
 
         /** Releases before 2.0.0 ordered payouts that leave no record, and only the accounts show them. */
         private Optional<String> unrecorded(Client client) {
-            Map<String, Long> recordedCents = Futures.await(
-                            client.exchange(key()).payouts(Optional.empty()))
-                    .stream()
-                    .filter(Payout::waits)
-                    .flatMap(payout -> payout.rows().stream())
-                    .collect(Collectors.toMap(
-                            Payout.Row::account, row -> row.ordered().cents(), Long::sum));
-            List<Money> amounts = Futures.await(client.reader().balances(key(), Optional.empty())).stream()
-                    .map(one -> one.pendingPayouts().cents() - recordedCents.getOrDefault(one.account(), 0L))
-                    .filter(cents -> cents > 0)
-                    .map(Money::new)
-                    .toList();
+            Map<String, Long> recordedCents =
+                    Futures.await(client.exchange(key()).payouts(Optional.empty(), doubt())).stream()
+                            .filter(Payout::waits)
+                            .flatMap(payout -> payout.rows().stream())
+                            .collect(Collectors.toMap(
+                                    Payout.Row::account, row -> row.ordered().cents(), Long::sum));
+            List<Money> amounts =
+                    Futures.await(client.reader().despite(doubt()).balances(key(), Optional.empty())).stream()
+                            .map(one -> one.pendingPayouts().cents() - recordedCents.getOrDefault(one.account(), 0L))
+                            .filter(cents -> cents > 0)
+                            .map(Money::new)
+                            .toList();
             return amounts.isEmpty()
                     ? Optional.empty()
                     : Optional.of(

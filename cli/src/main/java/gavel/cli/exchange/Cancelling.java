@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 abstract class Cancelling extends UrgentAction {
     private @Nullable AuctionInfo cancelled;
 
+    /** No listing takes such a name now, but one that a release up to 3.0.0 listed may be open. */
+    final boolean isInherited(Client client, String name) {
+        return client.cluster().roster().epoch() > 1
+                && Futures.await(reader(client).isInheritedName(name));
+    }
+
     /** Says whether it changed anything. If the log does not decide, the command ends with how many hold the order. */
     final boolean cancel(Client client, AuctionInfo auction, String reason) {
         boolean changed = cancel(client, auction.id(), auction.name(), auction.hasEnded(), reason);

@@ -2,8 +2,10 @@ package gavel.cli.exchange;
 
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Reader;
 import gavel.client.UrgentOrder;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Outcome;
@@ -15,8 +17,46 @@ abstract class UrgentAction extends ExchangeAction {
     /** With too few validators answering for a quorum, it is how long the log still gets. */
     private static final int WITHOUT_QUORUM_S = 3;
 
+    /** The log has shown that what the command read without a quorum may have led it to the wrong listing. */
+    private static final class Misled extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private boolean hasQuorum;
+
+    abstract Exit give(Client client);
+
+    @Override
+    protected final Exit run(Client client) {
+        hasQuorum = false;
+        try {
+            return give(client);
+        } catch (Misled _) {
+            return give(client);
+        }
+    }
+
+    /**
+     * For finding the listing that the order is about, which cannot wait for a quorum. An order for one that is out of date does
+     * no harm, since that has ended, and {@link #decided} then has the command start again.
+     */
+    Reader reader(Client client) {
+        return hasQuorum ? client.reader() : client.reader().despite(doubt());
+    }
+
     /** Waits for the outcome. If the log does not decide, the command ends with what {@code standing} makes of the holders. */
     final Outcome decided(Cluster cluster, UrgentOrder sent, Function<UrgentOrder.Holders, String> standing) {
+        Outcome outcome = outcome(cluster, sent, standing);
+        boolean doubted = doubt().isRaised();
+        hasQuorum = true;
+        dropDoubt();
+        if (doubted && (outcome instanceof Outcome.Refused || outcome.isRepeat())) {
+            throw new Misled();
+        }
+        return outcome;
+    }
+
+    private Outcome outcome(Cluster cluster, UrgentOrder sent, Function<UrgentOrder.Holders, String> standing) {
         var _ = sent.holders().thenAccept(holders -> {
             if (holders.answered() < cluster.quorum()) {
                 var _ = sent.outcome().orTimeout(WITHOUT_QUORUM_S, TimeUnit.SECONDS);

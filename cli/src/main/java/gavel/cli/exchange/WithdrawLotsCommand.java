@@ -44,7 +44,7 @@ final class WithdrawLotsCommand extends UrgentAction {
     private List<String> borders = new ArrayList<>();
 
     @Override
-    protected Exit run(Client client) {
+    Exit give(Client client) {
         if (lots.isEmpty() && borders.isEmpty()) {
             throw new IllegalArgumentException("name the lots to withdraw, or give --border");
         }
@@ -78,7 +78,7 @@ final class WithdrawLotsCommand extends UrgentAction {
     private Digest onlyListing(Client client) {
         List<AuctionInfo> named;
         try {
-            named = Futures.await(client.reader().auctions()).stream()
+            named = Futures.await(reader(client).auctions()).stream()
                     .filter(one -> one.name().equals(auction))
                     .toList();
         } catch (ClusterException e) {
@@ -87,6 +87,7 @@ final class WithdrawLotsCommand extends UrgentAction {
                     e.getMessage() + ". To withdraw lots all the same, give the auction's id in place of its name");
         }
         if (named.isEmpty()) {
+            doubt().throwIfRaised();
             throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
         }
         if (named.size() > 1) {

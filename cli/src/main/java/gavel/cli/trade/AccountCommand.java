@@ -125,8 +125,8 @@ public final class AccountCommand {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            var successor = client.reader().successor();
-            AccountInfo account = trader.countedAccount();
+            var successor = client.reader().despite(doubt()).successor();
+            AccountInfo account = trader.countedAccount(doubt());
             requireCurrent(Futures.await(successor));
             Balance balance = account.balance();
             List<Statement> statements = statements(trader, account);
@@ -156,7 +156,7 @@ public final class AccountCommand {
                 out.printf(line, "waiting payouts", balance.pendingPayouts());
                 balance.deposit().ifPresent(flat -> out.printf(line, "flat deposit", flat));
             });
-            Exit freshness = unlessOutOfDate(client);
+
             Optional<String> doubt = statements.stream()
                     .flatMap(it -> it.caveats().doubt().stream())
                     .findFirst();
@@ -165,7 +165,7 @@ public final class AccountCommand {
             if (!known) {
                 remark(Caveats.UNKNOWN_EXPOSURE);
             } else if (funds.excess().isEmpty()) {
-                return doubt.isPresent() ? Exit.UNAVAILABLE : freshness;
+                return doubt.isPresent() ? Exit.UNAVAILABLE : Exit.OK;
             }
             funds.excess()
                     .map(exposure.isPresent() || !known ? Caveats::overexposure : Caveats::overdraft)
@@ -177,12 +177,12 @@ public final class AccountCommand {
          * Those of the auctions where the balance alone cannot tell whether the funds suffice. It shows no exposure, and a waiting
          * payout's money still serves the auctions listed before it.
          */
-        private static List<Statement> statements(Trader trader, AccountInfo account) {
+        private List<Statement> statements(Trader trader, AccountInfo account) {
             boolean mayExceed =
                     account.balance().held().compareTo(account.balance().funds()) > 0;
             return account.admissions().isEmpty()
                     ? List.of()
-                    : trader.auctions().stream()
+                    : trader.auctions(doubt()).stream()
                             .filter(auction -> account.admission(auction.id()).isPresent())
                             .map(trader::bids)
                             .filter(bids -> mayExceed || bids.listing().market().collateral() == Collateral.LIMIT)

@@ -86,9 +86,10 @@ public final class AuctionCommand {
 
         @Override
         protected Exit run(Client client) {
-            List<AuctionInfo> all = Futures.await(client.reader().auctions());
+            List<AuctionInfo> all =
+                    Futures.await(client.reader().despite(doubt()).auctions());
             if (all.stream().allMatch(AuctionInfo::hasEnded)) {
-                requireCurrent(Futures.await(client.reader().successor()));
+                requireCurrent(Futures.await(client.reader().despite(doubt()).successor()));
             }
             long clockNs = Futures.await(client.reader().clockNs());
             Report<AuctionInfo> report = new Report<AuctionInfo>()
@@ -104,7 +105,7 @@ public final class AuctionCommand {
                     all,
                     "%s. The validators' clocks say %s."
                             .formatted(Words.count(all.size(), "auction"), Words.time(clockNs)));
-            return unlessOutOfDate(client);
+            return Exit.OK;
         }
     }
 

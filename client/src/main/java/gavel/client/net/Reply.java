@@ -27,11 +27,6 @@ public record Reply(int status, byte[] body, boolean withoutQuorum) {
         return status == 503;
     }
 
-    /** Whether it knows of no such thing, but could have missed the order that made it. */
-    public boolean isUnsureOfAbsence() {
-        return status == 404 && withoutQuorum;
-    }
-
     /** Whether it says that the request is at fault, so that an honest validator would say so again. */
     public boolean blamesRequest() {
         return status >= 400 && status < 500 && status != 408 && status != 429;

@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
+import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.protocol.Money;
@@ -125,12 +126,12 @@ final class Survey {
 
     private Reading read() {
         trader.keys.reload();
-        long unsure = trader.client.answersWithoutQuorum();
+        Doubt doubt = new Doubt();
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
         try {
-            Reading reading = read(reads);
-            return reading.shortfall().isEmpty() && trader.client.answersWithoutQuorum() > unsure
-                    ? Reading.failed("the validators that answered hear no quorum, and may have missed a cancellation")
+            Reading reading = read(reads, doubt);
+            return doubt.isRaised() && reading.shortfall().isEmpty()
+                    ? new Reading(doubt.failure(), Money.ZERO)
                     : reading;
         } catch (ClusterException e) {
             reads.values().forEach(Futures::join);
@@ -139,13 +140,13 @@ final class Survey {
     }
 
     /** What is known says where to start. The account's answer then says whether there is more to read. */
-    private Reading read(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+    private Reading read(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
         var _ = startDue(reads);
-        Optional<ClusterException> shortfall = info().hasEnded() ? Optional.empty() : accountRefusal();
+        Optional<ClusterException> shortfall = info().hasEnded() ? Optional.empty() : accountRefusal(doubt);
         // They bring the time, which says whether the close has passed.
         reads.values().forEach(Futures::join);
         if (shortfall.isPresent() || mayHaveNews()) {
-            var _ = trader.auctions();
+            var _ = trader.auctions(doubt);
         }
         if (info().stage() == Stage.CANCELLED) {
             // Its entries may need no reading, and a change that is kept for its next listing still needs the time.
@@ -163,12 +164,12 @@ final class Survey {
         }
         boolean counted = unseen && shortfall.isEmpty();
         return new Reading(
-                shortfall, counted ? trader.countedAccount().balance().held() : Money.ZERO);
+                shortfall, counted ? trader.countedAccount(doubt).balance().held() : Money.ZERO);
     }
 
-    private Optional<ClusterException> accountRefusal() {
+    private Optional<ClusterException> accountRefusal(Doubt doubt) {
         try {
-            var _ = trader.account();
+            var _ = trader.account(doubt);
             return Optional.empty();
         } catch (ClusterException e) {
             if (!e.isRefusal()) {

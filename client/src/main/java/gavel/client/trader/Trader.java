@@ -1,8 +1,10 @@
 package gavel.client.trader;
 
 import gavel.client.Client;
+import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Moment;
+import gavel.client.Reader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
@@ -74,14 +76,33 @@ public final class Trader {
         return account(client.reader()::account);
     }
 
-    /** The same once the validators have counted every bid and change that has a receipt by now. */
+    /** The same for an outage, as {@link Reader#despite} reads. */
+    public AccountInfo account(Doubt doubt) {
+        return account(client.reader().despite(doubt)::account);
+    }
+
+    /** The account once the validators have counted every bid and change that has a receipt by now. */
     public AccountInfo countedAccount() {
         return account(client.reader()::countedAccount);
     }
 
+    /** The same for an outage. */
+    public AccountInfo countedAccount(Doubt doubt) {
+        return account(client.reader().despite(doubt)::countedAccount);
+    }
+
     /** Asks the cluster for every auction, oldest first, and keeps the answer for {@link #knownAuctions}. */
     public List<AuctionInfo> auctions() {
-        List<AuctionInfo> listed = Futures.await(client.reader().auctions());
+        return auctions(client.reader());
+    }
+
+    /** The same for an outage. */
+    public List<AuctionInfo> auctions(Doubt doubt) {
+        return auctions(client.reader().despite(doubt));
+    }
+
+    private List<AuctionInfo> auctions(Reader reader) {
+        List<AuctionInfo> listed = Futures.await(reader.auctions());
         catalogue.hear(listed);
         return listed;
     }

@@ -2,6 +2,7 @@ package gavel.rehearsal.load;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Doubt;
 import gavel.client.Fate;
 import gavel.client.Reader;
 import gavel.crypto.sign.SigningKey;
@@ -163,10 +164,10 @@ final class Aftermath {
                         known -> read("the settlement", reader.end(known.auction()), SETTLED_WITHIN))
                 .map(AuctionInfo::id);
         return shards.stream()
-                .flatMap(
-                        shard -> read("the balances", reader.balances(exchange, settled, shard), READ_WITHIN)
-                                .orElse(List.of())
-                                .stream())
+                .flatMap(shard -> read(
+                        "the balances", reader.despite(new Doubt()).balances(exchange, settled, shard), READ_WITHIN)
+                        .orElse(List.of())
+                        .stream())
                 .filter(balance -> ownNames.containsKey(balance.account()))
                 .map(balance -> new BalanceRow(
                         balance.account(),
