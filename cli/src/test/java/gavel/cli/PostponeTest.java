@@ -306,7 +306,7 @@ class PostponeTest extends Market {
         ok("exchange cancel dated --reason Done");
     }
 
-    private static Order signNow(Instruction attempt) {
+    static Order signNow(Instruction attempt) {
         Cluster keys = cluster.folder().cluster();
         long height = withCluster(client -> IntStream.rangeClosed(1, keys.size())
                 .mapToLong(validator ->
@@ -316,7 +316,7 @@ class PostponeTest extends Market {
         return Order.sign(keys, cluster.folder().exchange(), Times.nowNs(), new Order.After(height, attempt));
     }
 
-    private static Outcome arrive(Order order) throws Exception {
+    static Outcome arrive(Order order) throws Exception {
         HttpResponse<byte[]> reply = post(order);
         // The log may take longer than a validator waits.
         return reply.statusCode() == 503

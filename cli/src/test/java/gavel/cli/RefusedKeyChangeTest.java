@@ -1,0 +1,24 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.Imports;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class RefusedKeyChangeTest extends Market {
+    @Test
+    @ExpectedToFail(value = "the command refuses by itself, and logs no drop", withExceptions = AssertionError.class)
+    void aRefusedRepeatEndsTheAttemptBeforeIt() throws Exception {
+        enrol("rekeyed");
+        String key = json("account new-key").path("key").asText();
+        Order delayed = PostponeTest.signNow(new Instruction.ChangeKey(name, Imports.key(key)));
+        ok("exchange list %s --name rekeyed --close +1h", file("lots", LOTS));
+        assertThat(refused("exchange change-key rekeyed %s", key)).contains("nothing was changed");
+
+        assertThat(PostponeTest.arrive(delayed)).isInstanceOf(Outcome.Refused.class);
+    }
+}
