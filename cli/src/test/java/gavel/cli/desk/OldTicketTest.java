@@ -1,0 +1,30 @@
+package gavel.cli.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class OldTicketTest {
+    @Test
+    @ExpectedToFail(value = "an old token gets 401 for a ticket too", withExceptions = AssertionError.class)
+    void aNewDeskDoesNotSayThatAnEarlierDesksCallChangedNothing() throws Exception {
+        try (DeskServer server = new DeskServer();
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            URI page = URI.create(server.listen(new Shifts()::current, 0));
+            HttpRequest collect = HttpRequest.newBuilder(page.resolve("/api/answers/" + UUID.randomUUID()))
+                    .header("authorization", "Bearer " + "0".repeat(32))
+                    .build();
+            assertThat(http.send(collect, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isNotIn(400, 401, 403, 409, 413, 503);
+        }
+    }
+}

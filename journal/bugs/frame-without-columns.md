@@ -1,0 +1,11 @@
+# A DataFrame with rows and no columns withdrew every bid
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** A program kept only the columns `lot` and `amount` of a frame that had `Lot` and `Amount`. `set_book` confirmed the empty book.
+
+**Cause.** pandas gives no tuples for a frame without columns, so no row is checked.
+
+**Fix.** None yet.
+
+**Test.** `python/tests/test_frames.py`, which is expected to fail.
