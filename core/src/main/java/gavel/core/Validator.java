@@ -152,7 +152,7 @@ public final class Validator {
 
     /** Whether it may still read or write this ended auction for its own sake, so that it must stay in the store. */
     public boolean mayUse(Digest auction) {
-        return runs.containsKey(auction) || refilling() || cancelled.isGathering(auction);
+        return runs.containsKey(auction) || refilling() || isCopying(auction);
     }
 
     /** Whether it has yet to get back the batches of this cancelled auction. */

@@ -8,7 +8,6 @@ import gavel.core.refill.Refill;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.Archive;
 import gavel.node.store.DataFolder;
-import gavel.node.store.RunningStore;
 import gavel.node.store.StoreAccess;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
@@ -41,7 +40,7 @@ public final class Maintenance implements AutoCloseable {
         if (!Presence.isFolder(folder)) {
             throw new IllegalArgumentException(folder + " does not exist");
         }
-        this.store = RunningStore.connect(folder).orElseGet(() -> data.openUndamaged(cluster, self));
+        this.store = data.borrow(cluster, self);
         this.archive = new Archive(store, DataFolder.Owner.of(cluster, self));
     }
 

@@ -124,6 +124,20 @@ class ArchivesTest {
     }
 
     @Test
+    void anotherProcessesRunningStoreIsRefusedAndTheArchiveStays() throws Exception {
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        Path file = Folders.walk(folder.resolve("shelf")).getLast();
+        byte[] own = Files.readAllBytes(file);
+        admin.start(CONFIGS[1], CONFIGS[2]);
+        Folders.delete(store);
+        Files.createSymbolicLink(store, folder.resolve("1/validator-2/data/shard-0/epoch-1"));
+
+        admin.refused(ARCHIVE + CONFIGS[0], 2, "holds the data of validator 2");
+        admin.refused(UNARCHIVE + file, 2, "holds the data of validator 2");
+        assertThat(file).hasBinaryContent(own);
+    }
+
+    @Test
     void aRunningProcessArchivesNothingNearAClose() throws Exception {
         admin.start(CONFIGS);
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,1\n");

@@ -95,6 +95,16 @@ class OldCancellationTest {
                 .matches(ran -> ran.notes().contains("has 1 more entries")));
     }
 
+    @Test
+    void aRunningProcessArchivesItThoughAPeerWillNeverGiveItsCopy() throws Exception {
+        String archive = "validator archive --to @shelf --keep 0 @";
+        admin.ok(archive + FIRST_SHARD[0]);
+        admin.start(FIRST_SHARD);
+        admin.ok(archive + FIRST_SHARD[1]);
+        admin.stop(FIRST_SHARD);
+        assertThat(batchesWithBids(VALIDATORS.get(1))).isEmpty();
+    }
+
     private void loseTheAuction(Path store) {
         try (Database database = new Database(store)) {
             database.write(

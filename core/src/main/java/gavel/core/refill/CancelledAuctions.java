@@ -117,11 +117,6 @@ public final class CancelledAuctions {
         return works.values().stream().anyMatch(work -> work.owed || work.hasNewcomer());
     }
 
-    /** Whether it may yet copy more of it. */
-    public boolean isGathering(Digest auction) {
-        return work(auction).isPresent();
-    }
-
     public boolean isCopying(Digest auction) {
         return work(auction).filter(work -> work.owed || work.copy.isFetching()).isPresent();
     }
@@ -143,6 +138,9 @@ public final class CancelledAuctions {
 
     /** Called a few times a second. */
     public void tick() {
+        // One that waits only for a peer that may never answer can be archived meanwhile.
+        works.keySet()
+                .removeIf(auction -> Archived.TABLE.get(self.store(), auction).orElse(false));
         advance();
         int done = firstOwed().map(work -> work.place).orElse(seen);
         if (done > checked) {

@@ -115,6 +115,19 @@ public record DataFolder(Path path) {
         return open(folder, Owner.of(cluster, peer));
     }
 
+    /** For a command: through the process that runs on this store, or else as {@link #openUndamaged} opens it. */
+    public StoreAccess borrow(Cluster cluster, Peer peer) {
+        Path folder = store(cluster);
+        StoreAccess store = RunningStore.connect(folder).orElseGet(() -> openUndamaged(cluster, peer));
+        try {
+            requireOwner(folder, store.get(OWNER_KEY).orElseThrow(), Owner.of(cluster, peer));
+            return store;
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
     private Path usual(Cluster cluster) {
         return path.resolve("epoch-" + cluster.roster().epoch());
     }
@@ -147,6 +160,7 @@ public record DataFolder(Path path) {
             tables.deleteStrayBlobs();
         });
         try {
+            database.shutOthersOut();
             if (database.lostWrites()) {
                 LOG.error(
                         "the store in {} has lost its latest synced writes, so its files were cut, deleted or copied"

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -131,6 +133,11 @@ public final class Database implements StoreAccess {
     /** Whether writes that had been synced were gone at the opening. What is here is still a prefix of the writes. */
     boolean lostWrites() {
         return writer != null && writer.lostWrites();
+    }
+
+    /** It tells who has bid. A command may have made it under any umask, and some files are never made again. */
+    void shutOthersOut() {
+        use("protect", () -> Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------")));
     }
 
     /** Waits until every write is in the tables. */
@@ -373,15 +380,25 @@ public final class Database implements StoreAccess {
     }
 
     private StoreException failure(String verb, Exception cause) {
+        boolean held = HELD.matcher(String.valueOf(cause.getMessage())).find();
         boolean damage = cause instanceof Segments.DamageException
                 || (cause instanceof RocksDBException e
                         && e.getStatus() != null
-                        && (e.getStatus().getCode() == Status.Code.Corruption
-                                || String.valueOf(e.getMessage()).contains("No such file or directory")));
-        String why = HELD.matcher(String.valueOf(cause.getMessage())).find()
+                        && (e.getStatus().getCode() == Status.Code.Corruption || (!held && isManifestGone())));
+        String why = held
                 ? "another process has it open"
                 : cause instanceof RocksDBException ? cause.getMessage() : cause.toString();
         return new StoreException("cannot " + verb + " the store in " + folder + ": " + why, damage, cause);
+    }
+
+    /** RocksDB says so only in the system's words, which follow the host's language. */
+    private boolean isManifestGone() {
+        try {
+            return Files.notExists(
+                    folder.resolve(Files.readString(folder.resolve("CURRENT")).strip()));
+        } catch (IOException | InvalidPathException _) {
+            return false;
+        }
     }
 
     /** The first key after this one. */

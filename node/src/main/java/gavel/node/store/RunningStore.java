@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** The store of a running process, through its {@link StoreSocket}. For one thread. */
-public final class RunningStore implements StoreAccess {
+final class RunningStore implements StoreAccess {
     private final Path folder;
     private final SocketChannel channel;
 
@@ -22,7 +22,7 @@ public final class RunningStore implements StoreAccess {
     }
 
     /** Empty if no process listens in this store's folder. */
-    public static Optional<StoreAccess> connect(Path folder) {
+    static Optional<StoreAccess> connect(Path folder) {
         try {
             return Optional.of(new RunningStore(folder, SocketChannel.open(StoreMessage.address(folder))));
         } catch (IOException _) {

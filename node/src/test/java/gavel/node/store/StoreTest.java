@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -141,11 +142,33 @@ class StoreTest {
     }
 
     @Test
+    void theWordsOfAnErrorDoNotDecideWhetherItIsDamage(@TempDir Path other) {
+        Path store = other.resolve("No such file or directory");
+        try (Database _ = new Database(store)) {
+            assertThatThrownBy(() -> new Database(store))
+                    .isInstanceOfSatisfying(
+                            StoreException.class, e -> assertThat(e.damage()).isFalse());
+        }
+    }
+
+    @Test
+    void openingAStoreShutsOtherUsersOutOfIt() throws Exception {
+        open().close();
+        Path store = data.store(cluster);
+        var ownerOnly = PosixFilePermissions.fromString("rwx------");
+        assertThat(Files.getPosixFilePermissions(store)).isEqualTo(ownerOnly);
+        Files.setPosixFilePermissions(store, PosixFilePermissions.fromString("rwxr-xr-x"));
+        open().close();
+        assertThat(Files.getPosixFilePermissions(store)).isEqualTo(ownerOnly);
+    }
+
+    @Test
     void aStoreThatCannotBeOpenedIsSetAside() throws Exception {
-        for (String lost : List.of("CURRENT", ".sst", ".blob")) {
+        for (String lost : List.of("CURRENT", "MANIFEST", ".sst", ".blob")) {
             fill();
             open().close();
-            Files.delete(file(lost));
+            Files.delete(file(
+                    lost.equals("MANIFEST") ? Files.readString(file("CURRENT")).strip() : lost));
             assertComesBackEmpty();
         }
     }
