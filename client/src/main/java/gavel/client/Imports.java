@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.sheet.PriceUnit;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
@@ -24,12 +25,12 @@ public final class Imports {
             row -> new Instruction.Enrolment(
                     row.name("account"),
                     row.text("key", Imports::key).orElseThrow(() -> Row.empty("key")),
-                    row.optionalMoney("deposit")));
+                    row.deposit()));
 
     public static final Sheet.Layout<Instruction.Transfer> TRANSFERS = new Sheet.Layout<>(
             List.of("account", "amount"),
             List.of(),
-            row -> new Instruction.Transfer(row.name("account"), row.money("amount")));
+            row -> new Instruction.Transfer(row.name("account"), row.money("amount", PriceUnit.SUM)));
 
     /** Exports call the quantity {@code offered_mw}, so that it is never taken for a bid's. */
     public static final Sheet.Layout<Offered> LOTS = new Sheet.Layout<>(
@@ -60,14 +61,17 @@ public final class Imports {
     private Imports() {}
 
     private static Offered offered(Row row) {
+        String name = row.lot("lot");
+        Optional<Product> product = product(row);
+        PriceUnit unit = PriceUnit.of(product.flatMap(Product::quantity).isPresent());
         Listing.Lot lot = new Listing.Lot(
-                row.lot("lot"),
-                product(row),
-                row.optionalMoney("deposit"),
-                row.optionalMoney("lowest").orElse(Money.ZERO),
-                row.optionalMoney("highest").orElse(Money.MAX));
+                name,
+                product,
+                row.deposit(),
+                row.optionalMoney("lowest", unit).orElse(Money.ZERO),
+                row.optionalMoney("highest", unit).orElse(Money.MAX));
         if (row.hasColumn("reserve")) {
-            return new Offered(lot, row.money("reserve"));
+            return new Offered(lot, row.money("reserve", unit));
         }
         if (!lot.isDivisible()) {
             throw new IllegalArgumentException("a lot with no quantity needs the column reserve");

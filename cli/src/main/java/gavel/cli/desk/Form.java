@@ -3,6 +3,7 @@ package gavel.cli.desk;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
+import gavel.client.trader.Ask;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Repricing;
@@ -37,6 +38,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
      * A field that is blank counts as left out.
      *
      * @param ifLatest see {@link Repricing}
+     * @param unreferenced see {@link BidName}
      * @param number the row's in its file, for error messages
      */
     record Row(
@@ -48,6 +50,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
             Optional<String> line,
             Optional<String> slot,
             Optional<Digest> ifLatest,
+            Optional<Boolean> unreferenced,
             Optional<Long> number) {
 
         private static Row of(Wish wish) {
@@ -60,7 +63,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
         }
 
         private static Row of(BidName name) {
-            return of(name, Optional.empty(), Optional.empty(), Optional.empty());
+            return of(name, name.asked().map(Ask::price), name.asked().flatMap(Ask::quantity), Optional.empty());
         }
 
         private static Row of(
@@ -74,11 +77,17 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
                     filled(Optional.of(name.line())),
                     filled(Optional.of(name.which())),
                     Optional.empty(),
+                    Optional.of(true).filter(_ -> name.unreferenced()),
                     name.row());
         }
 
         private BidName name() {
-            return new BidName(text(slot), Texts.lot(lot), text(reference), text(line), number);
+            return name(money(amount).map(price -> new Ask(price, megawatts())));
+        }
+
+        private BidName name(Optional<Ask> asked) {
+            return new BidName(
+                    text(slot), Texts.lot(lot), text(reference), text(line), number, asked, unreferenced.orElse(false));
         }
 
         private Wish wish() {
@@ -87,7 +96,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
         }
 
         private Repricing repricing() {
-            return new Repricing(name(), requiredAmount(), megawatts(), money(deposit), ifLatest);
+            return new Repricing(name(Optional.empty()), requiredAmount(), megawatts(), money(deposit), ifLatest);
         }
 
         private Money requiredAmount() {

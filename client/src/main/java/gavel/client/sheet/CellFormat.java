@@ -59,8 +59,8 @@ record CellFormat(String code, List<Look> looks) {
         return looks.stream().anyMatch(look -> DATE_PART.matcher(look.digits()).find());
     }
 
-    /** Throws unless the cell shows this very amount, in euros. */
-    Money amount(String stored) {
+    /** Throws unless the cell shows this very amount, in euros and for nothing but {@code taken}. */
+    Money amount(String stored, PriceUnit taken) {
         for (Look look : looks) {
             String unit = look.words()
                     .toLowerCase(Locale.ROOT)
@@ -73,6 +73,7 @@ record CellFormat(String code, List<Look> looks) {
             if (!EUROS.matcher(unit).matches() || !(isFixed(look) || isExponent(look))) {
                 throw refusal(stored, "as an amount in euros", "a number with two decimals");
             }
+            taken.check(unit);
         }
         Money amount = Decimals.exact(stored, new BigDecimal(stored));
         BigDecimal value = new BigDecimal(amount.toString()).stripTrailingZeros();

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * comma, and refused if both work and differ. No other row is taken as a hint, because a wrong guess costs a thousandfold.
  */
 public final class Decimals {
-    /** Euros, perhaps for each MW or MWh. Thousands, cents and other currencies would change what the numbers mean. */
+    /** Euros, perhaps for each of something, which {@link PriceUnit} checks. Thousands, cents and other currencies would change what the numbers mean. */
     static final String EUROS = "(in )?(euros?|eur|€)(( ?/ ?| per )([0-9]* ?min|[\\p{L}·]+)){0,2}";
 
     private static final int MAX_LENGTH = 48;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * has marked it so.
  */
 final class Extras {
-    private static final String CURRENCY = "currency";
+    static final String CURRENCY = "currency";
     private static final Set<String> HARMLESS =
             Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
     private static final Set<String> DELIVERY = Set.of("border", "eic", "delivery_start", "minutes");
@@ -94,8 +94,23 @@ final class Extras {
         }
         return Optional.of(
                 ("this title would be passed over, and may change what the amounts mean. If they are in euros,"
-                                + " and not in thousands or cents, begin it with # and a space, as in %s")
+                                + " for the lot or for each MWh, and not in thousands or cents, begin it with # and a space, as in %s")
                         .formatted(Texts.quote("# " + filled.getFirst())));
+    }
+
+    /** The euros that a title states, unless it is marked as a comment. */
+    static Stream<String> unitsOfTitle(Grid.Line line) {
+        return line.cells().stream()
+                .map(Grid.Cell::text)
+                .takeWhile(text -> !MARKED_LINE.matcher(text).matches())
+                .flatMap(PriceUnit::statedIn);
+    }
+
+    static Stream<String> currencies(Grid.Line line, List<String> headings) {
+        return IntStream.range(0, headings.size())
+                .filter(i -> headings.get(i).equals(CURRENCY))
+                .mapToObj(i -> line.cell(i).text())
+                .flatMap(PriceUnit::statedIn);
     }
 
     private static boolean isAllowed(String heading, Sheet.Layout<?> layout) {

@@ -1,8 +1,10 @@
 package gavel.client.sheet;
 
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -78,7 +80,24 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
     private boolean isRepeatedBy(Grid.Line other) {
         return other.cells().size() == headings.size()
                 && IntStream.range(0, headings.size())
-                        .allMatch(i -> heading(other.cell(i)).equals(headings.get(i)));
+                        .allMatch(i -> heading(other.cell(i)).equals(headings.get(i)))
+                && unitsIn(other).entrySet().stream()
+                        .allMatch(unit -> PriceUnit.isPlain(unit.getValue())
+                                || unit.getValue().equals(units().get(unit.getKey())));
+    }
+
+    /** The euros that the headings state, by column. */
+    Map<String, String> units() {
+        return unitsIn(line);
+    }
+
+    private Map<String, String> unitsIn(Grid.Line row) {
+        Map<String, String> units = new HashMap<>();
+        for (int i = 0; i < headings.size(); i++) {
+            String heading = headings.get(i);
+            PriceUnit.statedIn(row.cell(i).text()).forEach(unit -> units.put(heading, unit));
+        }
+        return units;
     }
 
     /** Shows a row that has some of the columns, since a misspelling or another unit is the likely cause. */

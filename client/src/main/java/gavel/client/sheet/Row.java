@@ -4,6 +4,7 @@ import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.market.Product;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -14,10 +15,23 @@ import java.util.function.Function;
 public final class Row {
     private final Grid.Line line;
     private final Map<String, Integer> columns;
+    private final Map<String, String> headedUnits;
+    private final List<String> priceUnits;
     private final NavigableSet<Integer> values = new TreeSet<>();
     private final Map<Integer, Money> amounts = new HashMap<>();
 
+    /** One that is only tried, to see whether it has the form of a row. */
     Row(Grid.Line line, Map<String, Integer> columns) {
+        this(line, columns, Map.of(), List.of());
+    }
+
+    /**
+     * @param headedUnits the euros that headings state, by column
+     * @param priceUnits those that titles and the column of currencies state
+     */
+    Row(Grid.Line line, Map<String, Integer> columns, Map<String, String> headedUnits, List<String> priceUnits) {
+        this.headedUnits = headedUnits;
+        this.priceUnits = priceUnits;
         this.line = line;
         this.columns = columns;
     }
@@ -45,16 +59,27 @@ public final class Row {
         return parsed(column, cell -> parse.apply(Texts.restore(cell.text())));
     }
 
-    public Money money(String column) {
-        return optionalMoney(column).orElseThrow(() -> empty(column));
+    public Money money(String column, PriceUnit unit) {
+        return optionalMoney(column, unit).orElseThrow(() -> empty(column));
     }
 
-    public Optional<Money> optionalMoney(String column) {
-        Optional<Money> amount = read(
-                column,
-                cell -> cell.kind() == Grid.Cell.Kind.NUMBER
-                        ? cell.format().amount(cell.text())
-                        : Decimals.parse(inOnePiece(cell)));
+    public Optional<Money> optionalMoney(String column, PriceUnit unit) {
+        return euros(column, unit, priceUnits);
+    }
+
+    /** A deposit is a sum, whatever unit a title gives the prices beside it. */
+    public Optional<Money> deposit() {
+        return euros("deposit", PriceUnit.SUM, List.of());
+    }
+
+    private Optional<Money> euros(String column, PriceUnit unit, List<String> statedElsewhere) {
+        Optional<Money> amount = read(column, cell -> {
+            Optional.ofNullable(headedUnits.get(column)).ifPresent(unit::check);
+            statedElsewhere.forEach(unit::check);
+            return cell.kind() == Grid.Cell.Kind.NUMBER
+                    ? cell.format().amount(cell.text(), unit)
+                    : Decimals.parse(inOnePiece(cell));
+        });
         amount.ifPresent(money -> amounts.put(columns.get(column), money));
         return amount;
     }
@@ -66,6 +91,9 @@ public final class Row {
 
     /** A whole number from 1 to {@code most}, which the cell may follow with its unit. */
     public Optional<Integer> optionalWhole(String column, String unit, int most) {
+        if (headedUnits.containsKey(column)) {
+            throw new Fault(column, "it is headed as euros, but would count as " + unit);
+        }
         return read(
                 column,
                 cell -> Decimals.whole(

@@ -141,14 +141,21 @@ public record Sheet<T>(List<T> rows) {
                 .map(separator -> new Alignment(separator, header.headings(), columns, layout::reads, lines));
         Totals totals = new Totals();
         String subject = layout.required().getFirst();
+        Map<String, String> headedUnits = header.units();
+        List<String> fileUnits = Stream.concat(
+                        titles.stream().flatMap(Extras::unitsOfTitle),
+                        Stream.ofNullable(headedUnits.get(Extras.CURRENCY)))
+                .toList();
         for (Grid.Line line : lines) {
-            Row row = new Row(line, columns);
+            List<String> priceUnits = Stream.concat(fileUnits.stream(), Extras.currencies(line, header.headings()))
+                    .toList();
+            Row row = new Row(line, columns, headedUnits, priceUnits);
             String name = line.cell(header.headings().indexOf(subject)).text();
             boolean isLast = line.number() == lines.getLast().number();
             try {
                 alignment.ifPresent(text -> text.checkWidth(line));
                 Extras.checkCells(line, header.headings());
-                if (Totals.isSuspect(name, isLast) && !layout.reads(row)) {
+                if (Totals.isSuspect(name, isLast) && !layout.reads(new Row(line, columns))) {
                     throw Totals.refusal(subject, name);
                 }
                 rows.add(layout.read().apply(row));

@@ -14,16 +14,32 @@ import java.util.regex.Pattern;
  *
  * @param which its reference, its lot or the start of its slot
  * @param row where it is in its file, for error messages
+ * @param asked what the bid asks for, or once did. It picks no bid, but the one that a lot alone finds must fit it
+ * @param unreferenced whether its reference is left empty, so that it may mean an ended bid that had none
  */
-public record BidName(String which, String lot, String reference, String line, Optional<Long> row) {
+public record BidName(
+        String which,
+        String lot,
+        String reference,
+        String line,
+        Optional<Long> row,
+        Optional<Ask> asked,
+        boolean unreferenced) {
     /** A file of bids to withdraw. */
-    public static final Sheet.Layout<BidName> FILE =
-            new Sheet.Layout<>(List.of("lot"), List.of("reference", "slot", "line"), Wish.LISTED, BidName::in);
+    public static final Sheet.Layout<BidName> FILE = new Sheet.Layout<>(
+            List.of("lot"),
+            List.of("reference", "slot", "line", "amount", "quantity"),
+            Wish.LISTED,
+            BidName::withdrawnIn);
 
     static final Pattern SLOT_START = Pattern.compile("[0-9a-f]{6,64}");
 
     public BidName {
         line = line(line);
+    }
+
+    public BidName(String which, String lot, String reference, String line, Optional<Long> row) {
+        this(which, lot, reference, line, row, Optional.empty(), false);
     }
 
     public static BidName of(String which) {
@@ -38,13 +54,28 @@ public record BidName(String which, String lot, String reference, String line, O
         return new BidName("", Texts.lot(lot), "", line, Optional.empty());
     }
 
-    static BidName in(Row row) {
+    private static BidName withdrawnIn(Row row) {
+        BidName name = in(row, Optional.empty());
+        return name.isOnlyLot() && row.note("amount", text -> text).isPresent()
+                ? in(row, Optional.of(new Ask(Wish.amountIn(row), row.optionalMegawatts("quantity"))))
+                : name;
+    }
+
+    static BidName in(Row row, Optional<Ask> asked) {
+        Optional<String> reference = row.note("reference", text -> text);
         return new BidName(
                 row.text("slot", BidName::slotStart).orElse(""),
                 row.lot("lot"),
-                row.note("reference", text -> text).orElse(""),
+                reference.orElse(""),
                 row.text("line", BidName::line).orElse(""),
-                Optional.of(row.number()));
+                Optional.of(row.number()),
+                asked,
+                row.hasColumn("reference") && reference.isEmpty());
+    }
+
+    @Override
+    public String toString() {
+        return "the bid with " + describe();
     }
 
     boolean isOnlyLot() {

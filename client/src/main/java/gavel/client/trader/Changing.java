@@ -249,6 +249,12 @@ final class Changing {
             return mistake(name, name.ambiguity(lines.size()));
         }
         LineView line = lines.getFirst();
+        if (!finder.describes(name, line)) {
+            return mistake(
+                    name,
+                    "the bid on " + line.id().lot()
+                            + " does not fit the rest of this row: if you mean it, name it by its reference or its slot");
+        }
         if (!claimed.add(line.id())) {
             return mistake(name, NAMED_TWICE);
         }

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -54,6 +55,23 @@ final class Finder {
         }
         List<LineView> live = lines.stream().filter(LineView::isLive).toList();
         return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
+    }
+
+    /** Whether the rest of a row that names only a lot is true of the bid there, as far as this folder can read it. */
+    boolean describes(BidName name, LineView line) {
+        if (!name.isOnlyLot() || !line.isWanted()) {
+            return true;
+        }
+        List<Word> words = line.ofPresentBid();
+        boolean fitsAnother = name.unreferenced()
+                && words.getFirst().mark != Entries.NO_MARK
+                && view.wordsOn(line.id().lot()).anyMatch(word -> word.mark == Entries.NO_MARK && !word.isWithdrawal());
+        return !fitsAnother
+                && name.asked()
+                        .map(asked -> words.stream()
+                                .anyMatch(word ->
+                                        word.amount.map(asked::describes).orElse(true)))
+                        .orElse(true);
     }
 
     /** The void bids that fit the name. */

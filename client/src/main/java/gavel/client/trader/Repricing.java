@@ -21,10 +21,10 @@ public record Repricing(
             List.of("quantity", "deposit", "reference", "slot", "line"),
             Wish.LISTED,
             row -> new Repricing(
-                    BidName.in(row),
-                    row.money("amount"),
+                    BidName.in(row, Optional.empty()),
+                    Wish.amountIn(row),
                     row.optionalMegawatts("quantity"),
-                    row.optionalMoney("deposit"),
+                    row.deposit(),
                     Optional.empty()));
 
     public Repricing {

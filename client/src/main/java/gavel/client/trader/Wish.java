@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import gavel.client.sheet.PriceUnit;
+import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
 import gavel.protocol.Money;
@@ -7,7 +9,6 @@ import gavel.protocol.Names;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A bid as the trader states it.
@@ -43,29 +44,13 @@ public record Wish(
             "auction",
             "version");
 
+    /** Every row is to be placed, so it takes none that a list of bids shows as ended. */
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
-            List.of("lot", "amount"),
-            List.of("quantity", "deposit", "reference", "line"),
-            LISTED,
-            row -> new Wish(
-                    row.lot("lot"),
-                    row.money("amount"),
-                    row.optionalMegawatts("quantity"),
-                    row.optionalMoney("deposit"),
-                    row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
-                    row.text("line", BidName::line).orElse(""),
-                    Optional.of(row.number())));
+            List.of("lot", "amount"), List.of("quantity", "deposit", "reference", "line", "state"), LISTED, Wish::in);
 
-    /** The same as a whole book. Every row of that is to stand, so it takes none that a list of bids shows as ended. */
-    public static final Sheet.Layout<Wish> BOOK = new Sheet.Layout<>(
-            FILE.required(),
-            Stream.concat(FILE.optional().stream(), Stream.of("state")).toList(),
-            LISTED,
-            true,
-            row -> {
-                var _ = row.note("state", Wish::unended);
-                return FILE.read().apply(row);
-            });
+    /** The same as a whole book, which may be empty. */
+    public static final Sheet.Layout<Wish> BOOK =
+            new Sheet.Layout<>(FILE.required(), FILE.optional(), LISTED, true, Wish::in);
 
     private static final Pattern ENDED = Pattern.compile("(?i)withdrawn|replaced|refused|excluded");
     private static final int MAX_REFERENCE_LENGTH = 200;
@@ -115,6 +100,23 @@ public record Wish(
         return "a bid on " + lot;
     }
 
+    static Money amountIn(Row row) {
+        return row.money(
+                "amount", PriceUnit.of(row.note("quantity", text -> text).isPresent()));
+    }
+
+    private static Wish in(Row row) {
+        var _ = row.note("state", Wish::unended);
+        return new Wish(
+                row.lot("lot"),
+                amountIn(row),
+                row.optionalMegawatts("quantity"),
+                row.deposit(),
+                row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
+                row.text("line", BidName::line).orElse(""),
+                Optional.of(row.number()));
+    }
+
     private static String checked(String reference) {
         if (reference.length() > MAX_REFERENCE_LENGTH || reference.chars().anyMatch(Character::isISOControl)) {
             throw new IllegalArgumentException("a reference has at most %d characters and no control codes, unlike %s"
@@ -126,7 +128,7 @@ public record Wish(
     private static String unended(String state) {
         if (ENDED.matcher(state).lookingAt()) {
             throw new IllegalArgumentException("this bid is listed as " + Texts.quote(state)
-                    + ", and a book would place it: delete the row, or empty this cell");
+                    + ", and this would place it: delete the row, or empty this cell");
         }
         return state;
     }

@@ -42,8 +42,8 @@ class SheetTest {
         return Stream.of(
                 "lot,amount,reference\n007,1234.5,Müller €".getBytes(UTF_8),
                 "\uFEFFlot, amount, reference\r007, \"1,234.50\", Mu\u0308ller\u00a0€\r".getBytes(UTF_8),
-                "Lot,Amount [EUR/MWh],Reference\n\u200e007,1234.4999999999998,Müller €".getBytes(UTF_8),
-                "lot;amount in € per MW;reference\n\uFEFFlot;amount;reference\n007;1234,5;Müller €".getBytes(UTF_8),
+                "Lot,Amount [EUR],Reference\n\u200e007,1234.4999999999998,Müller €".getBytes(UTF_8),
+                "lot;amount in € per lot;reference\n\uFEFFlot;amount;reference\n007;1234,5;Müller €".getBytes(UTF_8),
                 "lot,amount,reference\nLot,Amount,Reference\n007,1234.5,Müller €".getBytes(UTF_8),
                 "sep=;\r\n# Gebote, \"März\";;\r\n;;\r\nReference;LOT ;Amount (EUR);\r\n\r\nMüller €;007;1.234,50 €;\r\n;;;\r\n"
                         .getBytes(Charset.forName("windows-1252")),

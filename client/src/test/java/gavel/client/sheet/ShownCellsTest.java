@@ -63,7 +63,7 @@ class ShownCellsTest {
                 "#,##0.00\\ [$€-407]",
                 "[$EUR]\\ #,##0.00",
                 "[$-407]General",
-                "#,##0.00\\ \"€/MWh\";[Red]\\-#,##0.00;\"free\"",
+                "#,##0.00\\ \"€/lot\";[Red]\\-#,##0.00;\"free\"",
                 "#\\ ##0.00",
                 "#'##0.00",
                 "[Blue]0.00_)",
@@ -77,12 +77,18 @@ class ShownCellsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"#,##0.-- [$€-407]", "#,##0.\\-\\-\\ \"€\"", "0\",-\"", "0\" €/(MW·h)\"", "0\" €/MW/15min\""})
-    void wholeEurosMayHaveADashForTheCentsAndBeForAnyCapacity(String format) throws IOException {
+    @ValueSource(strings = {"#,##0.-- [$€-407]", "#,##0.\\-\\-\\ \"€\"", "0\",-\""})
+    void wholeEurosMayHaveADashForTheCents(String format) throws IOException {
         assertThat(read(formatted(format, texts("a") + number("1200"))))
                 .extracting(Wish::amount)
                 .containsExactly(new Money(120000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.00\" €/MWh\"", "0\" €/(MW·h)\"", "0\" €/MW/15min\""})
+    void aPriceThatIsShownForEachMegawattIsNoSumForAWholeLot(String format) {
+        assertThatThrownBy(() -> read(formatted(format, texts("a") + number("1200"))))
+                .hasMessageContaining("would count as a sum");
     }
 
     @ParameterizedTest
