@@ -13,6 +13,16 @@ info:
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 security: [{token: []}]
 paths:
+  /api/proof:
+    get:
+      operationId: proof
+      summary: Shows that the desk has this port, which any user can take once it stops. Check it on each new connection, before sending the token.
+      security: []
+      parameters: [{name: challenge, in: query, required: true, description: Fresh random text., schema: {type: string}}]
+      responses:
+        "200":
+          description: The HMAC-SHA-256 of the challenge under the token, both as text, in hex.
+          content: {application/json: {schema: {type: object, required: [proof], properties: {proof: {type: string}}}}}
   /api/overview:
     get:
       operationId: overview
@@ -148,6 +158,7 @@ components:
         line: {type: string}
         slot: {type: string}
         ifLatest: {$ref: "#/components/schemas/Digest"}
+        unreferenced: {description: The file's cell for the reference is empty. On a lot that has had a bid with none it means no bid that has one., type: boolean}
         number: {type: integer}
     Book:
       type: object

@@ -1,5 +1,7 @@
 """Calls to the desk's API, and what each failure says about the bids."""
 
+import hmac
+import secrets
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -18,12 +20,8 @@ class Connection:
         if url.scheme != "http" or url.hostname != "127.0.0.1" or not url.fragment:
             raise BadInput("give the whole address that 'gavel desk' printed: http://127.0.0.1:PORT/#TOKEN")
         self._timeout = timeout
-        self._http = httpx.Client(
-            base_url=f"http://{url.netloc}/api/", headers={"authorization": f"Bearer {url.fragment}"}, trust_env=False
-        )
-
-    def close(self) -> None:
-        self._http.close()
+        self._api = f"http://{url.netloc}/api/"
+        self._token = url.fragment
 
     def get(self, path: str, within: float = float("inf")) -> Any:
         return self._call("GET", path, None, min(within, self._timeout), Unavailable, DeskError)
@@ -41,7 +39,7 @@ class Connection:
         if_broken: type[DeskError],
     ) -> Any:
         try:
-            reply = self._http.request(method, path, json=body, timeout=timeout)
+            reply = self._send(method, path, body, timeout)
         except httpx.ConnectError as error:
             raise Declined("the desk is not running: start 'gavel desk', and use the address that it prints") from error
         except httpx.HTTPError as error:
@@ -54,3 +52,19 @@ class Connection:
             return answer
         remedy = f"\nIf you mean it, pass allow={answer['slips']}" if answer.get("slips") else ""
         raise _DECLINED.get(reply.status_code, if_broken)(answer["detail"] + remedy)
+
+    def _send(self, method: str, path: str, body: object, timeout: float) -> httpx.Response:
+        """Any user can take the port of a desk that has stopped, so each call's connection must first prove itself."""
+        # There is no TLS, and loading the roots to verify it would take longer than the call.
+        with httpx.Client(base_url=self._api, timeout=timeout, trust_env=False, verify=False) as http:
+            challenge = secrets.token_hex(16)
+            proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
+            if proof not in http.get("proof", params={"challenge": challenge}).text:
+                raise Declined("this is not the address of a running desk: use the one that 'gavel desk' printed last")
+            headers = {"authorization": f"Bearer {self._token}"}
+            return http.request(method, path, json=body, headers=headers, extensions={"trace": _refuse_to_connect})
+
+
+def _refuse_to_connect(event: str, _: object) -> None:
+    if event == "connection.connect_tcp.started":
+        raise httpx.ConnectError("the desk has hung up")

@@ -31,7 +31,7 @@ class Desk:
         self.close()
 
     def close(self) -> None:
-        self._connection.close()
+        """Does nothing, since no connection outlasts its call."""
 
     def auctions(self) -> list["Auction"]:
         """Every listing, oldest first."""

@@ -28,8 +28,11 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,7 +82,11 @@ public final class Gavel {
     boolean json;
 
     public static void main(String[] args) {
-        System.exit(run(args));
+        // The launcher keeps words that may be amounts out of the command line.
+        Stream<String> hidden = IntStream.iterate(args.length, place -> place + 1)
+                .mapToObj(place -> System.getenv("GAVEL_WORD_" + place))
+                .takeWhile(Objects::nonNull);
+        System.exit(run(Stream.concat(Stream.of(args), hidden).toArray(String[]::new)));
     }
 
     static int run(String... args) {

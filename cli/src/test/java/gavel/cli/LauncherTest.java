@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.rehearsal.cluster.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,27 @@ class LauncherTest {
         assertThat(launcher.start().inputReader().readAllLines())
                 .filteredOn("-XX:+UseSerialGC"::equals)
                 .hasSize(serial);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"bid place north 1234.56", "--json bid replace north 1234.56"})
+    void anAmountReachesJavaOutsideItsCommandLine(String line, @TempDir Path home) throws Exception {
+        ProcessBuilder launcher = launcher(home, 25, "echo \"$*\"; env")
+                .command("bash", "-c", "bash " + home.resolve("bin/gavel") + " " + line);
+        List<String> lines = launcher.start().inputReader().readAllLines();
+        assertThat(lines.getFirst()).contains("gavel.cli.Gavel").doesNotContain("1234.56");
+        assertThat(lines).anyMatch(variable -> variable.endsWith("=1234.56"));
+    }
+
+    @Test
+    void aFileThatGetsTheDesksAddressIsItsOwnersAlone(@TempDir Path home) throws Exception {
+        Path file = Files.createFile(home.resolve("desk.json"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        ProcessBuilder launcher = launcher(home.resolve("gavel"), 25, "echo address")
+                .command("bash", home.resolve("gavel/bin/gavel").toString(), "desk", "--json");
+        assertThat(launcher.redirectOutput(file.toFile()).start().waitFor()).isZero();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-------");
     }
 
     @Test

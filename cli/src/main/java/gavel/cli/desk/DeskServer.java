@@ -10,6 +10,7 @@ import gavel.protocol.file.Json;
 import gavel.wire.Digest;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.Route;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -47,7 +48,13 @@ final class DeskServer implements AutoCloseable {
     }
 
     void addApi(Router router, Supplier<Desk> desk) {
+        router.get("/api/proof").handler(gate::prove);
         router.route().handler(gate::requireToken);
+        // Given a form's type, the next handler would decode the body, and log what it cannot.
+        router.post().handler(http -> {
+            http.request().headers().remove(HttpHeaders.CONTENT_TYPE);
+            http.next();
+        });
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
         router.get("/api/answers/:ticket")

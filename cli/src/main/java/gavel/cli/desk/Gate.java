@@ -3,10 +3,14 @@ package gavel.cli.desk;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Objects;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Keeps other pages and other users of this machine out. The token is in a header and not a cookie, because a browser
@@ -14,6 +18,7 @@ import java.util.Objects;
  */
 final class Gate {
     private static final int TOKEN_BYTES = 16;
+    private static final String MAC = "HmacSHA256";
 
     private final String token;
 
@@ -26,6 +31,18 @@ final class Gate {
     /** The token is in the fragment, which a browser never sends. */
     String address(String page) {
         return page + "#" + token;
+    }
+
+    /** Shows a program that the desk has this port, before that gives the token or an amount away. */
+    void prove(RoutingContext http) {
+        try {
+            Mac mac = Mac.getInstance(MAC);
+            mac.init(new SecretKeySpec(bytes(token), MAC));
+            byte[] proof = mac.doFinal(bytes(http.request().getParam("challenge", "")));
+            new Answer(200, Map.of("proof", HexFormat.of().formatHex(proof))).send(http);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     void requireToken(RoutingContext http) {

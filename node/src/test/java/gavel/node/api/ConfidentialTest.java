@@ -57,7 +57,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -309,7 +311,7 @@ class ConfidentialTest {
     }
 
     @Test
-    void onlyTheExchangesPassExportsAndTheAuditPasses(@TempDir Path folder) {
+    void onlyTheExchangesPassExportsAndTheAuditPasses(@TempDir Path folder) throws Exception {
         Export export = new Export(folder);
         Credential rivals = new Credential.Key(key(rival));
         assertThatThrownBy(() -> Exporter.export(client, auction, rivals, export, Progress.NONE))
@@ -332,6 +334,8 @@ class ConfidentialTest {
                 .join()
                 .getLast();
         new RowProofFile(own.row().slot(), own.proof()).write(folder.resolve("proof"));
+        assertThat(Files.getPosixFilePermissions(folder.resolve("proof")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(Complaint.settle(cluster, export, Evidence.read(folder.resolve("proof")))
                         .verdict())
                 .isEqualTo(Complaint.Verdict.COUNTED);
