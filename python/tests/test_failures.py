@@ -1,28 +1,45 @@
 """Bad rows, and the answers that a real desk seldom gives, against a stand-in for it."""
 
+import hmac
 import json
+from datetime import datetime
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
+from zoneinfo import ZoneInfo
 
 import pandas
 import pytest
 
-from gavel_desk import BadInput, Desk, NeedsAttention, Unavailable, Unconfirmed
+from gavel_desk import BadInput, Declined, Desk, NeedsAttention, Unavailable, Unconfirmed
 
 ROW = {"lot": "first", "amount": 1}
 AUCTION = {"id": "00", "name": "day", "stage": "open", "closeNs": "1"}
 
 
 class StandIn(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
     def do_GET(self):
+        if self.path.startswith("/api/proof"):
+            assert "authorization" not in self.headers
+            proof = hmac.new(self.server.token, self.path.split("=")[1].encode(), "sha256").hexdigest()
+            self.reply(200, {"proof": proof}, self.server.after_proof)
+            return
         self.server.paths.append(self.path)
         self.rfile.read(int(self.headers.get("content-length", 0)))
+        self.close_connection = True
         status, body = self.server.answer
         if status:
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
+            self.reply(status, body, "close")
+
+    def reply(self, status, body, connection):
+        content = body if isinstance(body, bytes) else json.dumps(body).encode()
+        self.send_response(status)
+        self.send_header("content-length", len(content))
+        self.send_header("connection", connection)
+        self.end_headers()
+        self.wfile.write(content)
 
     do_POST = do_GET
 
@@ -31,6 +48,7 @@ class StandIn(BaseHTTPRequestHandler):
 def server():
     with HTTPServer(("127.0.0.1", 0), StandIn) as server:
         server.paths = []
+        server.token, server.after_proof = b"token", "keep-alive"
         server.answer = 200, {"auctions": [AUCTION]}
         server.origin = f"http://127.0.0.1:{server.server_port}"
         Thread(target=server.serve_forever, args=[0.005]).start()
@@ -69,7 +87,15 @@ def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, 
 
 
 @pytest.mark.parametrize(
-    "rows", [{}, "", [("a", 1)], pandas.DataFrame([["a", 1, 2]], columns=["lot", "amount", "amount"])]
+    "rows",
+    [
+        {},
+        "",
+        [("a", 1)],
+        iter([]),
+        pandas.DataFrame([["a", 1, 2]], columns=["lot", "amount", "amount"]),
+        pandas.DataFrame([ROW]).set_index(["lot", "amount"]),
+    ],
 )
 def test_what_is_no_book_withdraws_nothing(server, auction, rows):
     with pytest.raises(BadInput):
@@ -99,6 +125,34 @@ def test_a_book_in_doubt_is_not_listed(server, auction, state, doubt):
     server.answer = 200, {"auction": AUCTION, "bids": [{"state": state}], "caveats": {"alerts": []} | doubt}
     with pytest.raises(Unconfirmed):
         auction.book()
+
+
+def test_a_generator_that_is_given_again_withdraws_nothing(server, auction):
+    rows = (row for row in [ROW])
+    server.answer = 500, {"detail": "a bug"}
+    with pytest.raises(Unconfirmed):
+        auction.set_book(rows)
+    with pytest.raises(BadInput, match="used up"):
+        auction.set_book(rows)
+    assert len(server.paths) == 2
+
+
+def test_the_two_hours_of_one_name_are_told_apart(server, auction):
+    auction._deliveries = {"first": {"delivery_start": datetime.fromisoformat("2027-10-31T02:00+02:00")}}
+    summer = datetime(2027, 10, 31, 2, tzinfo=ZoneInfo("Europe/Berlin"))
+    server.answer = 200, {"verdict": "confirmed", "placed": 1, "changed": 0, "withdrawn": 0, "unchanged": 0}
+    assert auction.set_book([ROW | {"delivery_start": summer}]).placed == 1
+    for other in (summer.replace(fold=1), summer.replace(tzinfo=None)):
+        with pytest.raises(BadInput, match="the lot is listed with"):
+            auction.set_book([ROW | {"delivery_start": other}])
+
+
+@pytest.mark.parametrize("change", [{"token": b"a guess"}, {"after_proof": "close"}])
+def test_nothing_goes_to_a_connection_that_has_not_proved_to_be_the_desks(server, auction, change):
+    vars(server).update(change)
+    with pytest.raises(Declined):
+        auction.set_book([ROW])
+    assert server.paths == ["/api/overview"]
 
 
 def test_no_call_goes_through_a_proxy(server, monkeypatch):

@@ -1,8 +1,8 @@
 """Turns Python's values into the exact text that the desk takes. The auction's rules are the desk's to check."""
 
 import re
-from collections.abc import Callable, Iterable, Mapping
-from datetime import datetime
+from collections.abc import Callable, Iterable, Mapping, Sized
+from datetime import UTC, datetime
 from decimal import Decimal
 from numbers import Integral
 from typing import Any, Protocol, runtime_checkable
@@ -32,6 +32,11 @@ _PRINTED = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-]?[0-9]{1,2})?", re.IGNORECASE)
 def encode(rows: Rows, deliveries: Deliveries) -> list[dict[str, object]]:
     mistakes: list[str] = []
     encoded = [_encode_row(number, row, deliveries, mistakes) for number, row in enumerate(_each(rows))]
+    if not encoded and not (isinstance(rows, Sized) and len(rows) == 0):
+        raise BadInput(
+            "nothing was sent: this gave no rows, as a generator does that is used up, or a DataFrame with no columns."
+            " To repeat a book, keep its rows in a list. To withdraw every bid, call withdraw_all()"
+        )
     if mistakes:
         more = len(mistakes) - _MOST_MISTAKES_SHOWN
         shown = mistakes[:_MOST_MISTAKES_SHOWN] + ([f"and {more} more"] if more > 0 else [])
@@ -85,6 +90,9 @@ def _check_delivery(column: str, value: object, delivery: Mapping[str, object] |
         raise ValueError("the auction has no lot of exactly this name")
     listed = delivery[column]
     given = datetime.fromisoformat(value) if column == "delivery_start" and isinstance(value, str) else value
+    if isinstance(given, datetime) and given.tzinfo:
+        # In the hour that comes twice, Python calls no time in a named zone equal to one in another zone.
+        given = given.astimezone(UTC)
     if given not in (listed, str(listed)):
         raise ValueError(f"the lot is listed with {listed}, not {value}")
 
