@@ -60,7 +60,9 @@ class Connection:
             challenge = secrets.token_hex(16)
             proof = hmac.new(self._token.encode(), challenge.encode(), "sha256").hexdigest()
             if proof not in http.get("proof", params={"challenge": challenge}).text:
-                raise Declined("this is not the address of a running desk: use the one that 'gavel desk' printed last")
+                raise Declined(
+                    "no desk has this address. Use the one that 'gavel desk' printed: it is new at every start"
+                )
             headers = {"authorization": f"Bearer {self._token}"}
             return http.request(method, path, json=body, headers=headers, extensions={"trace": _refuse_to_connect})
 
