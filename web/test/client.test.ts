@@ -192,6 +192,18 @@ test("a later close than the listing's is not believed, however many validators 
   await assert.rejects(lied.auction("today"), /a false name or close/);
 });
 
+test("validators that hear no quorum do not say how an auction or its lines stand", async () => {
+  const cutOff = new Client(market.cluster, (member) => async (...request) => ({
+    ...(await pinned(member)(...request)),
+    withoutQuorum: /^\/v1\/auctions(\?.*|\/\w+)$/.test(request[1]),
+  }));
+  const sealer = market.sealer(auction, "wind");
+  await assert.rejects(cutOff.auction("today"), /hears no quorum/);
+  await assert.rejects(cutOff.auction("tomorrow"), /hears no quorum/);
+  await assert.rejects(cutOff.lines(sealer), /hears no quorum/);
+  await assert.rejects(cutOff.furtherLine(sealer, { lot: 0, amountCents: 1n }), /hears no quorum/);
+});
+
 test("a bare key reads what stands on its lines, and its later word holds against an earlier one that comes last", async () => {
   await market.enrol(["hydro"], "1000");
   const [office, standby] = [market.client, market.client];

@@ -45,6 +45,10 @@ function playing(play: (turn: number) => Played | undefined): gavel.Client {
     if (path.includes("/receipts")) {
       return { status: 200, body: gavel.Answers.encode({ certificates: [], answers: [] }) };
     }
+    if (path.endsWith(auction)) {
+      const info = { id: auction, name: "day", closeNs: clockNs, lots: 4, withdrawn: undefined, reason: undefined };
+      return { status: 200, body: gavel.AuctionInfo.encode({ ...info, stage: "closed" }) };
+    }
     if (!body) {
       const status = { cluster: cluster.id, validator: 1, shard: 0, clockNs, ready: true, leader: 1, logHeight: 0n };
       return { status: 200, body: gavel.Status.encode({ ...status, voting: [] }) };

@@ -115,6 +115,9 @@ function Board({ source }: { source: Source }) {
               : "This validator is not answering, so the page may be out of date. Any other has a board too."}
           </Notice>
         )}
+        {error === undefined && pulse?.doubted && (
+          <Notice tone="wait">No quorum has confirmed this page, so it may lack the exchange's latest orders.</Notice>
+        )}
         <OutOfDate.Provider value={error !== undefined}>
           <IsOwn.Provider value={isOwn}>{pulse && <Page source={source} pulse={pulse} link={link} />}</IsOwn.Provider>
         </OutOfDate.Provider>

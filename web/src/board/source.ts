@@ -12,6 +12,7 @@ import {
   type Transport,
   Validator,
   WIRE_TYPE,
+  WITHOUT_QUORUM,
 } from "../client/index.ts";
 import { toMs } from "../ui/format.ts";
 
@@ -26,6 +27,8 @@ export interface Pulse {
   shards: [Status, ...(Status | undefined)[]];
   /** Nothing while the validator is catching up. */
   auctions: AuctionInfo[] | undefined;
+  /** Whether the auctions are the word of validators that hear no quorum. */
+  doubted: boolean;
   clockAheadMs: number;
 }
 
@@ -38,7 +41,11 @@ const sameOrigin: Transport = async (shard, path) => {
     cache: "no-store",
     signal: AbortSignal.timeout(path === "/v1/status" ? STATUS_TIMEOUT_MS : TIMEOUT_MS),
   });
-  return { status: reply.status, body: new Uint8Array(await reply.arrayBuffer()) };
+  return {
+    status: reply.status,
+    body: new Uint8Array(await reply.arrayBuffer()),
+    withoutQuorum: reply.headers.has(WITHOUT_QUORUM),
+  };
 };
 
 export async function openSource(): Promise<Source> {
@@ -66,19 +73,30 @@ export async function listingOf({ validator }: Source, auction: AuctionInfo): Pr
 /** All that `listingOf` checks. */
 export const termsOf = ({ id, name, closeNs, lots }: AuctionInfo) => `${id} ${closeNs} ${lots} ${name}`;
 
-/** Returns what takes a pulse. It asks for the auctions only when the log has grown. */
+/** Returns what takes a pulse. It asks for the auctions only when the log has grown, or may have grown without the server. */
 export function pulseOf({ cluster, validator }: Source): () => Promise<Pulse> {
-  let known: { logHeight: bigint; auctions: AuctionInfo[] } | undefined;
+  let known: { logHeight: bigint; auctions: AuctionInfo[]; doubted: boolean } | undefined;
   return async () => {
     const others = Array.from({ length: cluster.shards - 1 }, (_, at) =>
       validator.status(at + 1).catch(() => undefined),
     );
     const first = await validator.status(0);
     const clockAheadMs = toMs(first.clockNs) - Date.now();
-    if (known?.logHeight !== first.logHeight) {
-      const auctions = await validator.auctions().catch(() => undefined);
-      known = auctions ? { logHeight: first.logHeight, auctions } : known;
+    if (known?.logHeight !== first.logHeight || known.doubted || !first.ready) {
+      let doubted = false;
+      const auctions = await validator
+        .despite(() => {
+          doubted = true;
+        })
+        .auctions()
+        .catch(() => undefined);
+      known = auctions ? { logHeight: first.logHeight, auctions, doubted } : known;
     }
-    return { shards: [first, ...(await Promise.all(others))], auctions: known?.auctions, clockAheadMs };
+    return {
+      shards: [first, ...(await Promise.all(others))],
+      auctions: known?.auctions,
+      doubted: known?.doubted ?? false,
+      clockAheadMs,
+    };
   };
 }

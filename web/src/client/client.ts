@@ -69,7 +69,7 @@ export class Client {
     );
   }
 
-  /** The auction with this id, or the latest with this name, by the word of 2q - n validators. */
+  /** The auction with this id, or the latest with this name, by the word of 2q - n validators that hear a quorum. */
   async auction(nameOrId: string): Promise<AuctionInfo> {
     const agreed = this.agreement();
     const found = await this.first(async (validator) => {
@@ -77,7 +77,7 @@ export class Client {
       return agreed(bytesToHex(AuctionInfo.encode(info))) ? info : undefined;
     });
     if (found === undefined) {
-      throw new Error(`no ${this.cluster.overlap} validators agree on ${nameOrId}`);
+      throw new Error(`no ${this.cluster.overlap} validators that hear a quorum agree on ${nameOrId}`);
     }
     // Bids stay sealed until the close that the id hashes, against more liars than it takes to agree on a later one.
     const listed = found.stage === "open" ? await this.listing(found.id) : found;
@@ -111,14 +111,14 @@ export class Client {
    * @param fundsCents what the account's deposits may add up to, or its exposure under a credit limit
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
-    const info = this.auction(sealer.auction).catch(() =>
-      this.latest?.id === sealer.auction ? this.latest : undefined,
-    );
-    const holdings = await this.time.readWith(() =>
-      ofQuorum(this.cluster, this.rota.validators, (validator) =>
-        holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
+    const [holdings, info] = await Promise.all([
+      this.time.readWith(() =>
+        ofQuorum(this.cluster, this.rota.validators, (validator) =>
+          holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
+        ),
       ),
-    );
+      this.auction(sealer.auction),
+    ]);
     const entries = unite(this.cluster, holdings);
     // Also the members of a set that has no commit yet, since that may still come.
     for (const entry of entries) {
@@ -131,10 +131,10 @@ export class Client {
       return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
     });
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
-    if ((await info)?.stage === "cancelled") {
+    if (info.stage === "cancelled") {
       return lineValues(own).map((value) => ({ ...value, state: "cancelled" }));
     }
-    const withdrawnLots = new Set((await info)?.withdrawn);
+    const withdrawnLots = new Set(info.withdrawn);
     const isOut = (entry: OwnEntry) => withdrawnLots.has(entry.lot) && !commitOf(entry);
     const live = own.filter((entry) => !isOut(entry));
     const values = fundsCents === undefined ? lineValues(live) : await this.funded(sealer.auction, live, fundsCents);

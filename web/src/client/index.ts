@@ -8,5 +8,5 @@ export { type LineValue, lineValues, type Word } from "./lines.ts";
 export * from "./records.ts";
 export { type Draft, type Place, readSeed, revisionAt, Sealer } from "./sealer.ts";
 export type { SealedSet } from "./sets.ts";
-export { type Fate, TIMEOUT_MS, type Transport, Unsent, Validator, WIRE_TYPE } from "./validator.ts";
+export { type Fate, TIMEOUT_MS, type Transport, Unsent, Validator, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
 export * from "./verify.ts";

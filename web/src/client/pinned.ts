@@ -6,7 +6,7 @@ import { connect } from "node:tls";
 import type { Member } from "./cluster.ts";
 import { check } from "./codec.ts";
 import { authority, throughProxy } from "./proxy.ts";
-import { TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE } from "./validator.ts";
+import { TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
 
 const MAX_REPLY_BYTES = 32 << 20;
 /** A NAT may forget a quiet connection and tell neither end, so one that has been quiet this long is not used again. */
@@ -84,13 +84,15 @@ class Connection {
       };
       const stream = session.request(headers, { signal, endStream: false });
       let status = 0;
+      let withoutQuorum = false;
       stream.on("response", (reply) => {
         status = reply[":status"] ?? 0;
+        withoutQuorum = WITHOUT_QUORUM in reply;
         onNotice?.();
       });
       const reply = await content(stream.end(body));
       check(status !== 0, "the connection closed before the reply");
-      return { status, body: reply };
+      return { status, body: reply, withoutQuorum };
     } catch (error) {
       session.close();
       throw error;

@@ -21,6 +21,7 @@ import {
 import { type RevealedRow, verifyFate, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
+export const WITHOUT_QUORUM = "gavel-without-quorum";
 /** Longer than a validator holds any request, but for entries in a long overload. Those keep their places without it. */
 export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
@@ -30,7 +31,8 @@ const BUSY = 503;
 
 /**
  * One request to one validator's process in a shard: a POST if it has a body. Given `onNotice`, it may send the header
- * `gavel-notice: 1`, and then calls that when the reply's head comes.
+ * `gavel-notice: 1`, and then calls that when the reply's head comes. `withoutQuorum` says that the reply has
+ * the header `WITHOUT_QUORUM`.
  */
 export type Transport = (
   shard: number,
@@ -38,7 +40,7 @@ export type Transport = (
   body?: Uint8Array,
   authorization?: string,
   onNotice?: () => void,
-) => Promise<{ status: number; body: Uint8Array }>;
+) => Promise<{ status: number; body: Uint8Array; withoutQuorum?: boolean }>;
 
 /** What a transport throws if it is sure that no byte of the request left. */
 export class Unsent extends Error {}
@@ -67,21 +69,41 @@ export class Rejected extends Error {}
 /** A validator's word that it may answer the same request in a moment. */
 export class Busy extends Error {}
 
-function problem(status: number, body: Uint8Array): Error {
-  const Kind = status < SERVER_ERROR ? Rejected : status === BUSY ? Busy : Error;
+function detail(status: number, body: Uint8Array): string {
   try {
-    return new Kind(String(JSON.parse(new TextDecoder().decode(body)).detail));
+    return String(JSON.parse(new TextDecoder().decode(body)).detail);
   } catch {
-    return new Kind(`HTTP status ${status}`);
+    return `HTTP status ${status}`;
   }
 }
 
-/** One validator's answers. Those that have a proof are verified, and the rest are its word. */
+function problem({ status, body, withoutQuorum }: Awaited<ReturnType<Transport>>): Error {
+  if (withoutQuorum) {
+    return new Error(`${detail(status, body)}, as far as a validator that hears no quorum knows`);
+  }
+  const Kind = status < SERVER_ERROR ? Rejected : status === BUSY ? Busy : Error;
+  return new Kind(detail(status, body));
+}
+
+/** One validator's answers. Those that have a proof are verified, and the rest are its word, given only while it hears a quorum. */
 export class Validator {
   constructor(
     private readonly cluster: Cluster,
     private readonly transport: Transport,
+    private readonly onDoubt: () => void = () => {
+      throw new Error("the validator hears no quorum, and may have missed an order");
+    },
   ) {}
+
+  /** The same validator, whose word is taken even while it hears no quorum. Each such answer calls `onDoubt`. */
+  despite(onDoubt: () => void): Validator {
+    return new Validator(this.cluster, this.transport, onDoubt);
+  }
+
+  /** For what no later order can make untrue. */
+  private get lasting(): Validator {
+    return this.despite(() => {});
+  }
 
   /** Its word. */
   status(shard: number): Promise<Status> {
@@ -118,7 +140,7 @@ export class Validator {
 
   /** Its word, in answer to a `Sealer.question`. */
   ownEntries(auction: Hex, shard: number, question: Uint8Array): Promise<OwnEntries> {
-    return this.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries`, question);
+    return this.lasting.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries`, question);
   }
 
   /** Only an acknowledgment is proof. */
@@ -199,7 +221,7 @@ export class Validator {
   /** The rows of these slots of one shard, or nothing until it has the rows. That a slot has no row is only its word. */
   async rowsOf(summary: Summary, shard: number, slots: Hex[], pass: string) {
     const path = `/v1/auctions/${summary.auction}/fates?grouped=1&shard=${shard}`;
-    const { fates } = await this.ask(Fates, shard, path, hexToBytes(slots.join("")), pass);
+    const { fates } = await this.lasting.ask(Fates, shard, path, hexToBytes(slots.join("")), pass);
     check(fates.length === slots.length, "each slot needs one fate");
     if (fates.some(({ type }) => type === "unknown")) {
       return undefined;
@@ -237,7 +259,10 @@ export class Validator {
       return undefined;
     }
     if (reply.status !== 200) {
-      throw problem(reply.status, reply.body);
+      throw problem(reply);
+    }
+    if (reply.withoutQuorum) {
+      this.onDoubt();
     }
     return decode(codec, reply.body);
   }
