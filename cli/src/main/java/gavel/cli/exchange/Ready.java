@@ -235,7 +235,7 @@ final class Ready extends ClusterAction {
                     .map(health -> health.ready() ? said.state() : health.describe())
                     .orElse(UNREACHABLE);
         }
-        if (state.equals(READY) || state.equals(REFILLING)) {
+        if (state.equals(READY) || state.equals(REFILLING) || state.equals(Health.WITHOUT_LOG)) {
             state = Health.unreachedByAll(shard)
                     .map(above -> "cut off from shard " + above)
                     .orElse(state);

@@ -73,13 +73,21 @@ class ReadinessTest {
         start(2);
         MEMBERS.forEach(name -> admin.deafen(config(name, 1), (from, _) -> from.shard() == 0));
         for (String name : MEMBERS) {
-            admin.await(config(name, 1), health -> health.unreachedShards().equals(List.of(0)));
+            admin.await(config(name, 1), health -> health.unreachedShards().equals(List.of(0)) && !health.ready());
         }
         admin.refused(READY, 3, "cut off from shard 0");
         assertThat(doctor("a", 1)).containsPattern("fail +peers +no process of this shard reaches shard 0");
 
         admin.deafen(config("b", 1), (_, _) -> false);
-        admin.await(config("b", 1), health -> health.unreachedShards().isEmpty());
+        admin.await(config("b", 1), health -> health.unreachedShards().isEmpty() && health.ready());
+        admin.refused(READY, 3, "1 of 3 validators are ready");
+        assertThat(doctor("a", 1)).containsPattern("fail +process +it cannot confirm its log");
+
+        // Another validator's process in the first shard serves as well as its own.
+        for (String name : List.of("a", "c")) {
+            admin.deafen(config(name, 1), (from, _) -> from.shard() == 0 && from.validator() != 2);
+            admin.await(config(name, 1), Health::ready);
+        }
         assertThat(admin.ok(READY)).contains("3 of 3 validators are ready");
     }
 

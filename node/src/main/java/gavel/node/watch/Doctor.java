@@ -228,6 +228,11 @@ public final class Doctor {
                     "it hears %d voting, itself included, and needs %d",
                     health.voting(),
                     health.quorum());
+        } else if (health.lacksLog()) {
+            find(
+                    "process",
+                    Level.FAIL,
+                    "it cannot confirm its log with the first shard, so traders cannot bid through it");
         } else if (health.refilling()) {
             find("process", Level.WARN, "it is voting, and still fetching what it missed or lost");
         } else {

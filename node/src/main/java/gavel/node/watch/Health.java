@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * @param outgrown whether its peers have taken more entries than its heap holds
  * @param diskStalled whether a write has waited for too long
  * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process
+ * @param logConfirmed whether it has lately confirmed that its log is up to date. It is absent in a release before 5.0.0
  * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
  */
@@ -41,6 +42,7 @@ public record Health(
         boolean outgrown,
         boolean diskStalled,
         List<Integer> unreachedShards,
+        Optional<Boolean> logConfirmed,
         Warmth warmth,
         Capacity capacity,
         int voting,
@@ -51,6 +53,7 @@ public record Health(
     /** With only a quorum up, the fastest clock ends bidding, and a bid is timely until 250 ms before the close. */
     public static final Duration MAX_SKEW = Duration.ofMillis(100);
 
+    public static final String WITHOUT_LOG = "cut off from the log";
     public static final String SHORT_OF_MEMORY = "short of memory";
 
     static final String OUTGROWN = "has too small a heap for what its peers have taken, and counts as down until those "
@@ -64,7 +67,7 @@ public record Health(
             int validator, boolean alive, boolean voting, Optional<Integer> protocol, Optional<String> problem) {}
 
     /** Runs on the core thread. */
-    static Health of(Validator validator, Network<?> network, Uplinks uplinks, Warmth warmth) {
+    static Health of(Validator validator, Network<?> network, Uplinks uplinks, LogCheck log, Warmth warmth) {
         Self self = validator.self();
         Liveness liveness = self.liveness();
         List<Integer> voting = validator.voting();
@@ -90,6 +93,7 @@ public record Health(
                 validator.outgrown(),
                 self.store().isStalled(),
                 uplinks.unreachedShards(),
+                Optional.of(log.isConfirmed()),
                 warmth,
                 Capacity.ofThisProcess(),
                 voting.size(),
@@ -101,7 +105,17 @@ public record Health(
 
     /** Whether it can give receipts now, and another process may safely be restarted as far as this one goes. */
     public boolean ready() {
-        return active && !refilling && sealedEarly.isEmpty() && !outgrown && !diskStalled && voting >= quorum;
+        return active
+                && !refilling
+                && sealedEarly.isEmpty()
+                && !outgrown
+                && !diskStalled
+                && voting >= quorum
+                && !lacksLog();
+    }
+
+    boolean lacksLog() {
+        return !logConfirmed.orElse(true);
     }
 
     /** "ready", or in a few words the first reason why it is not. */
@@ -116,8 +130,10 @@ public record Health(
             return "waiting for its disk";
         } else if (voting < quorum) {
             return "without a quorum";
+        } else if (refilling) {
+            return "refilling";
         }
-        return refilling ? "refilling" : "ready";
+        return lacksLog() ? WITHOUT_LOG : "ready";
     }
 
     static String explainEarlySeal(String auction) {

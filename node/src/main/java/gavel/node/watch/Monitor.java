@@ -34,6 +34,7 @@ public final class Monitor {
     private final Network<?> network;
     private final DiskStore store;
     private final Uplinks uplinks;
+    private final LogCheck logCheck;
     private volatile Health health;
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
@@ -52,7 +53,8 @@ public final class Monitor {
         this.network = network;
         this.store = store;
         this.uplinks = new Uplinks(validator.self());
-        this.health = Health.of(validator, network, uplinks, warmth);
+        this.logCheck = new LogCheck(validator);
+        this.health = Health.of(validator, network, uplinks, logCheck, warmth);
         this.logged = health;
         core.after(PERIOD, this::look);
     }
@@ -77,7 +79,7 @@ public final class Monitor {
 
     public void warmth(Warmth reached) {
         warmth = reached;
-        core.execute(() -> health = Health.of(validator, network, uplinks, warmth));
+        core.execute(() -> health = Health.of(validator, network, uplinks, logCheck, warmth));
     }
 
     /** How long the core thread's queue is, in time. */
@@ -128,8 +130,9 @@ public final class Monitor {
         lookedNs = nowNs;
         store.probe();
         uplinks.tick();
+        logCheck.tick();
         Health before = logged;
-        Health now = Health.of(validator, network, uplinks, warmth);
+        Health now = Health.of(validator, network, uplinks, logCheck, warmth);
         nextCloseNs = validator.log().ledger().unsettled().stream()
                 .mapToLong(auction -> auction.listing().closeNs())
                 .min()

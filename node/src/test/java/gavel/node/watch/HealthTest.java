@@ -17,6 +17,7 @@ class HealthTest {
         "true, false, true, 3, sealed early",
         "true, false, false, 3, short of memory",
         "true, false, false, 3, waiting for its disk",
+        "true, false, false, 3, cut off from the log",
         "false, true, false, 0, recovering"
     })
     void onlyAReadyProcessIsCalledReady(boolean active, boolean refilling, boolean sealed, int voting, String state) {
@@ -34,6 +35,7 @@ class HealthTest {
                 state.equals("short of memory"),
                 state.equals("waiting for its disk"),
                 List.of(),
+                Optional.of(!state.equals("cut off from the log")),
                 Warmth.WARM,
                 Capacity.ofThisProcess(),
                 voting,
