@@ -105,7 +105,10 @@ public final class AuctionOption {
     /** Takes the auctions from the cluster, or in an outage from the folder, so that a change can still be stored. */
     private void recall(Client client, Trader trader) {
         try {
-            chooseAmong(client, trader::auctions);
+            chooseAmong(client, doubt -> {
+                List<AuctionInfo> all = trader.auctions(doubt);
+                return doubt.isRaised() ? trader.knownAuctions() : all;
+            });
         } catch (ClusterException e) {
             List<AuctionInfo> known = trader.knownAuctions();
             if (e.isRefusal()

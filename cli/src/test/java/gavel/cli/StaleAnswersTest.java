@@ -134,14 +134,11 @@ class StaleAnswersTest {
                 "exchange ready",
                 "exchange settlement",
                 "exchange rows --csv",
+                "exchange suspend NAME",
                 "audit export NAME --out @export --key " + cluster.folder().exchangeKeyFile());
         List<String> onlyOrdering = List.of(
-                "exchange allow",
-                "exchange credit",
-                "exchange suspend",
-                "exchange readmit",
-                "exchange hand-over",
-                "exchange recall");
+                "exchange allow", "exchange credit", "exchange readmit", "exchange hand-over", "exchange recall");
+
         // The servers have tests below, and the other two report only what is proved.
         List<String> covered = new ArrayList<>(List.of("desk", "board", "rehearse readers", "audit handover"));
         covered.addAll(onlyOrdering);

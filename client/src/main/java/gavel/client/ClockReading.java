@@ -22,6 +22,11 @@ final class ClockReading {
             return clockNs + now.stopwatchNs() - answeredNs;
         }
 
+        /** Whether this machine's clock, as it read when the question was asked, agrees with the answer. */
+        boolean bearsOut(Moment asked) {
+            return leastNs(asked) - SLOW.toNanos() <= asked.wallNs() && asked.wallNs() <= clockNs + SLOW.toNanos();
+        }
+
         long mostNs(Moment now) {
             return clockNs + now.stopwatchNs() - askedNs;
         }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * The validators' time, which this machine's own clock need not be near. Every read of an account's entries brings a new
@@ -24,6 +25,9 @@ public final class ClusterClock {
 
     /** Validators that are slow for everyone must not hold up a bid twice. */
     private static final long SECOND_READING_MS = 250;
+
+    /** What 2q - n validators get to correct this machine's clock, once one has found it near enough. */
+    private static final long CORRECTION_MS = 1_000;
 
     private final Client client;
     private final Cluster cluster;
@@ -85,6 +89,26 @@ public final class ClusterClock {
         }
     }
 
+    /**
+     * The time of this call, for an order that races a close. This machine's clock alone never gives it, so it waits until 2q - n
+     * validators give their time, or one bears that clock out.
+     */
+    CompletableFuture<Long> dateNs() {
+        Moment began = Moment.now();
+        CompletableFuture<Long> date = Futures.map(
+                clocks(began).ofAll().patiently().agreed(_ -> true),
+                samples -> take(samples, began).estimateNs(began));
+        CompletableFuture<Sample> witness = clocks(began, sample -> sample.bearsOut(began))
+                .ofAll()
+                .patiently()
+                .proven();
+        var _ = witness.thenRun(() -> {
+            var _ = date.completeOnTimeout(began.wallNs(), CORRECTION_MS, TimeUnit.MILLISECONDS);
+        });
+        var _ = date.whenComplete((_, _) -> witness.cancel(false));
+        return date;
+    }
+
     /** The estimate without asking, which is this machine's time until there is a reading. */
     long guessNs() {
         Moment now = Moment.now();
@@ -121,12 +145,19 @@ public final class ClusterClock {
     /** Makes do with 2q - n, if no more answer. */
     private CompletableFuture<ClockReading> ask(int validators) {
         Moment began = Moment.now();
-        Inquiry<Sample> inquiry = new Inquiry<>(
-                client,
-                0,
-                Call.get(Urls.STATUS),
-                (validator, reply) -> new Sample(
-                        validator, reply.as(Status.class).clockNs(), began.stopwatchNs(), System.nanoTime()));
-        return Futures.map(inquiry.ofAtLeast(validators).makingDo().agreed(_ -> true), samples -> take(samples, began));
+        return Futures.map(
+                clocks(began).ofAtLeast(validators).makingDo().agreed(_ -> true), samples -> take(samples, began));
+    }
+
+    private Inquiry<Sample> clocks(Moment began) {
+        return clocks(began, _ -> true);
+    }
+
+    private Inquiry<Sample> clocks(Moment began, Predicate<Sample> wanted) {
+        return new Inquiry<>(client, 0, Call.get(Urls.STATUS), (validator, reply) -> {
+            Sample sample =
+                    new Sample(validator, reply.as(Status.class).clockNs(), began.stopwatchNs(), System.nanoTime());
+            return Reader.verified(sample, wanted.test(sample));
+        });
     }
 }

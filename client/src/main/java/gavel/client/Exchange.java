@@ -10,6 +10,7 @@ import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -75,7 +76,10 @@ public final class Exchange {
 
     /** Ends an auction without a result, if that is logged before its close entry. */
     public UrgentOrder cancel(Digest auction, String reason) {
-        return urgently(new Instruction.Cancel(auction, reason));
+        // Its date is compared with no close, so it need not wait for the validators' clocks.
+        return urgently(
+                new Instruction.Cancel(auction, reason),
+                client.clock().dateNs().completeOnTimeout(Times.nowNs(), HEIGHT_PATIENCE_S, TimeUnit.SECONDS));
     }
 
     /** Takes the lots at these positions out of an auction, if that is signed before its close and logged before its cuts. */
@@ -111,11 +115,10 @@ public final class Exchange {
 
     /** Gives the order to every validator, so that they hold it even while they lack a quorum. */
     private UrgentOrder urgently(Instruction instruction) {
-        // Its date is compared with closes, so it goes by the validators' clocks. In an outage it cannot wait for them.
-        CompletableFuture<Long> dated = client.reader()
-                .clockNs()
-                .orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
-                .exceptionally(_ -> Times.nowNs());
+        return urgently(instruction, client.clock().dateNs());
+    }
+
+    private UrgentOrder urgently(Instruction instruction, CompletableFuture<Long> dated) {
         CompletableFuture<Order> signed = Futures.then(
                 heightWithOrWithoutQuorum(),
                 height -> Futures.map(
@@ -127,7 +130,10 @@ public final class Exchange {
                                 new UrgentOrder.Holders(0, 0),
                                 2 * HEIGHT_PATIENCE_S + HOLDER_PATIENCE_S,
                                 TimeUnit.SECONDS));
-        var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> signed.cancel(false));
+        var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> {
+            signed.cancel(false);
+            dated.cancel(false);
+        });
         return sent;
     }
 
@@ -196,6 +202,11 @@ public final class Exchange {
         return Futures.map(
                 Futures.all(doubts),
                 all -> all.stream().flatMap(Optional::stream).distinct().toList());
+    }
+
+    /** Which of an account's keys count in an auction, which may have ended. */
+    public CompletableFuture<AuctionKeys> keys(Digest auction, String account) {
+        return ask(Urls.keys(auction, Names.check("account", account)), AuctionKeys.class, Optional.empty());
     }
 
     /** The payouts that wait and the latest that were made, oldest first: all of them, or those with one reference. */

@@ -151,6 +151,12 @@ final class Inquiry<T> {
         return until(answers -> answers.size() >= validators);
     }
 
+    /** Asks every validator at once, for an outage in which most may be silent. */
+    Inquiry<T> ofAll() {
+        atOnce = client.cluster().size();
+        return this;
+    }
+
     /** Takes 2q - n answers that agree but do not suffice, once there is nobody left to ask. */
     Inquiry<T> makingDo() {
         makingDo = true;

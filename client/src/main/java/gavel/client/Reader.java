@@ -132,7 +132,7 @@ public final class Reader {
 
     /** Whether a cluster before a handover had an auction of this name. */
     public CompletableFuture<Boolean> isInheritedName(String auction) {
-        Call call = Call.get(Urls.inheritedName(Names.check("auction", auction)));
+        Call call = Call.get(Urls.inheritedName(Names.check("auction", auction)) + recovering("?"));
         return Futures.map(ask(0, call, Replies.InheritedName.class).agreed(), Replies.InheritedName::used);
     }
 
@@ -155,7 +155,7 @@ public final class Reader {
     /** Every auction, oldest first. */
     public CompletableFuture<List<AuctionInfo>> auctions() {
         CompletableFuture<List<AuctionInfo>> agreed = Paging.list(
-                from -> ask(0, Call.get(Urls.AUCTIONS + "?from=" + from), Replies.Auctions.class)
+                from -> ask(0, Call.get(Urls.AUCTIONS + "?from=" + from + recovering("&")), Replies.Auctions.class)
                         .agreed(),
                 Replies.Auctions::auctions,
                 Replies.Auctions::next);
@@ -165,7 +165,7 @@ public final class Reader {
 
     /** The auction with this id, or else the latest with this name. */
     public CompletableFuture<AuctionInfo> auction(String nameOrId) {
-        Call call = Call.get(Urls.auction(Names.check("auction", nameOrId)));
+        Call call = Call.get(Urls.auction(Names.check("auction", nameOrId)) + recovering("?"));
         Inquiry<AuctionInfo> asked = inquire(0, call, reply -> {
             AuctionInfo info = reply.as(AuctionInfo.class);
             // Another auction would match its own listing, and may open sooner.
@@ -444,6 +444,11 @@ public final class Reader {
     private CertifiedResult result(Digest auction, Reply reply) {
         CertifiedResult result = reply.as(CertifiedResult.class);
         return verified(result, result.auction().equals(auction) && result.verify(cluster));
+    }
+
+    /** A reader that takes a doubt also takes the word of validators that have restarted in the outage. */
+    private String recovering(String separator) {
+        return doubt.isPresent() ? separator + Urls.RECOVERING + "=1" : "";
     }
 
     private <T> Inquiry<T> ask(int shard, Call call, Class<T> type) {

@@ -3,8 +3,10 @@ package gavel.client;
 import static gavel.client.ScriptedCluster.LIARS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.within;
 
 import gavel.protocol.api.Replies;
+import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
@@ -13,6 +15,8 @@ import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.OrderReply;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -76,6 +80,52 @@ class ExchangeTest extends OnScriptedCluster {
         assertThat(signed()).isEqualTo(new Order.After(40, CANCEL));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 1})
+    void aSuspensionWaitsForTheValidatorsTimeIfThisMachinesIsWrong(int hours) {
+        long aheadNs = Duration.ofHours(hours).toNanos();
+        AtomicInteger questions = new AtomicInteger();
+        suspend(asked -> {
+            if (asked.validator() > LIARS && questions.incrementAndGet() <= 3 * ScriptedCluster.SIZE) {
+                asked.fail(503, "busy");
+            } else {
+                asked.reply(status(aheadNs));
+            }
+        });
+        assertThat(sent().issuedNs())
+                .isCloseTo(
+                        Times.nowNs() + aheadNs, within(Duration.ofMinutes(10).toNanos()));
+    }
+
+    @Test
+    void oneValidatorCanBearOutARightClockAndLiarsCannotMoveIt() {
+        suspend(asked -> {
+            if (asked.validator() > LIARS) {
+                asked.fail(503, "busy");
+            } else {
+                asked.reply(status(Duration.ofHours(asked.validator() - 1).toNanos()));
+            }
+        });
+        assertThat(sent().issuedNs())
+                .isCloseTo(Times.nowNs(), within(Duration.ofMinutes(10).toNanos()));
+    }
+
+    private Status status(long aheadNs) {
+        return new Status(servers.cluster.id(), 1, 0, Times.nowNs() + aheadNs, false, List.of(), 0, 0);
+    }
+
+    private void suspend(ScriptedCluster.Script status) {
+        servers.script = asked -> {
+            switch (asked.path()) {
+                case Urls.STATUS -> status.answer(asked);
+                case Urls.HEIGHT -> asked.reply(new Replies.Height(40));
+                default -> asked.reply(new OrderReply(new Outcome.Repeated(), Optional.empty()));
+            }
+        };
+        Futures.await(
+                network.client().exchange(servers.exchange).suspend("anna").outcome());
+    }
+
     private void cancel(ScriptedCluster.Script latestCommit) {
         servers.script = asked -> {
             switch (asked.path()) {
@@ -108,9 +158,13 @@ class ExchangeTest extends OnScriptedCluster {
     }
 
     private Order.Content signed() {
+        return sent().content();
+    }
+
+    private Order sent() {
         return servers.heard.stream()
                 .filter(asked -> asked.path().equals(Urls.ORDERS))
-                .map(asked -> Wire.decode(Order.class, asked.body()).content())
+                .map(asked -> Wire.decode(Order.class, asked.body()))
                 .findFirst()
                 .orElseThrow();
     }

@@ -342,7 +342,7 @@ final class AuctionOrders {
             return conclude(client, cancel(client, auction, reason), auction.name());
         }
 
-        /** A validator that has restarted in an outage tells of no auction, but takes a cancellation. */
+        /** Validators that are too few to say which auction has a name still take a cancellation. */
         private Exit runUnseen(Client client, ClusterException unanswered) {
             if (!name.matches("[0-9a-f]{64}")) {
                 throw new ClusterException(

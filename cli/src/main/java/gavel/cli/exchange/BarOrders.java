@@ -3,17 +3,21 @@ package gavel.cli.exchange;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
+import gavel.cli.exchange.Reach.Named;
 import gavel.client.Client;
 import gavel.client.ClusterException;
+import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Imports;
-import gavel.client.UrgentOrder;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
-import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -26,24 +30,25 @@ final class BarOrders {
 
     /** A command that may void entries in open auctions. */
     abstract static class Barring extends UrgentAction {
-        /** The name is missing only if the validators stopped answering after the order. */
-        record Named(Digest auction, Optional<String> name) {
-            @Override
-            public String toString() {
-                return name.map(known -> known + " (" + auction + ")").orElse(auction.toString());
-            }
-        }
-
-        record Barred(boolean changed, String message, List<Named> reached, List<Named> missed) {}
+        record Barred(boolean changed, String message, List<Named> reached, List<Named> missed, List<Named> earlier) {}
 
         @Parameters(index = "0", paramLabel = "ACCOUNT", description = "The account's name.")
         String account;
 
-        /** Waits for the order, and says what it did to each unsettled auction. It fails if it missed one. */
-        final Exit report(Client client, UrgentOrder sent, String whose, String done, String repeated) {
+        /**
+         * Gives the order, and says what it did to each auction. It fails if it missed one.
+         *
+         * @param replacement empty for a suspension
+         */
+        final Exit bar(Client client, Optional<VerifyingKey> replacement, String whose, String done, String repeated) {
+            Exchange exchange = client.exchange(key());
+            String order = Names.check("account", account)
+                    + replacement.map(_ -> ".revoke").orElse(".suspend");
+            FirstAttempt first =
+                    new FirstAttempt(besideKey(".gavel-unconfirmed").resolve(order), this::note);
             Outcome outcome = decided(
                     client.cluster(),
-                    sent,
+                    replacement.map(key -> exchange.revoke(account, key)).orElseGet(() -> exchange.suspend(account)),
                     holders -> "no quorum has logged the order yet. "
                             + prospects(
                                     client.cluster(),
@@ -57,13 +62,13 @@ final class BarOrders {
                                         + " keys are revoked. Give the command again to name the one that it is to have")
                                 .formatted(account));
             }
+            if (outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.TOO_OLD)) {
+                first.forget();
+            }
             boolean changed = changed(outcome);
-            Outcome.Barred barred = (Outcome.Barred) outcome;
-            Barred result = new Barred(
-                    changed,
-                    changed ? done : repeated,
-                    named(client, barred.reached()),
-                    named(client, barred.missed()));
+            Reach reach = reach(client, (Outcome.Barred) outcome, replacement, first);
+            Barred result =
+                    new Barred(changed, changed ? done : repeated, reach.reached(), reach.missed(), reach.earlier());
             print(result, out -> {
                 out.println(result.message());
                 result.reached().forEach(one -> out.printf("It reached %s: no bid of %s counts there.%n", one, whose));
@@ -72,7 +77,11 @@ final class BarOrders {
                 if (result.reached().isEmpty() && result.missed().isEmpty()) {
                     out.println("No auction is unsettled.");
                 }
+                result.earlier()
+                        .forEach(one ->
+                                out.printf("It came after the close of %s: any bids of %s count there.%n", one, whose));
             });
+            first.forget();
             if (result.missed().isEmpty()) {
                 return Exit.OK;
             }
@@ -81,17 +90,23 @@ final class BarOrders {
             return Exit.FAILED;
         }
 
-        private static List<Named> named(Client client, List<Digest> auctions) {
-            return auctions.stream().map(id -> new Named(id, name(client, id))).toList();
-        }
-
         /** The order has taken effect, so a failure here must not hide that. */
-        private static Optional<String> name(Client client, Digest auction) {
+        private Reach reach(
+                Client client, Outcome.Barred outcome, Optional<VerifyingKey> replacement, FirstAttempt first) {
             try {
-                return Optional.of(Futures.await(client.reader().auction(auction.toString()))
-                        .name());
-            } catch (ClusterException _) {
-                return Optional.empty();
+                List<AuctionInfo> all = Futures.await(client.reader().auctions());
+                long givenNs = Futures.await(client.reader().clockNs()) - first.ageNs();
+                return Reach.of(outcome, all, givenNs, auction -> {
+                    AuctionKeys keys = Futures.await(client.exchange(key()).keys(auction, account));
+                    return keys.suspended()
+                            || NoKey.is(keys.key())
+                            || replacement.filter(keys.all()::contains).isPresent();
+                });
+            } catch (ClusterException e) {
+                throw new Failure(
+                        Exit.UNAVAILABLE,
+                        "the order has taken effect, but which auctions it reached is not known: %s. %s"
+                                .formatted(e.getMessage(), howToRepeat()));
             }
         }
     }
@@ -106,12 +121,8 @@ final class BarOrders {
     static final class Suspend extends Barring {
         @Override
         Exit give(Client client) {
-            return report(
-                    client,
-                    client.exchange(key()).suspend(account),
-                    account,
-                    account + " is suspended.",
-                    account + " was suspended already.");
+            return bar(
+                    client, Optional.empty(), account, account + " is suspended.", account + " was suspended already.");
         }
     }
 
@@ -161,9 +172,9 @@ final class BarOrders {
                 throw new IllegalArgumentException("give --planned or --revoke, and not both");
             }
             if (revoke) {
-                return report(
+                return bar(
                         client,
-                        client.exchange(key()).revoke(account, replacement),
+                        Optional.of(replacement),
                         account + "'s old keys",
                         account + " has the new key, and its old keys are revoked. It must place its bids anew.",
                         account + " had that key already, and its old keys were revoked.");

@@ -32,6 +32,10 @@ abstract class ExchangeAction extends ClusterAction {
         return KeyFile.read(keyFile);
     }
 
+    final Path besideKey(String name) {
+        return keyFile.resolveSibling(name);
+    }
+
     /** Gives one order, and prints {@code done}, or {@code repeated} if it changed nothing. */
     final Exit order(Client client, Instruction instruction, String done, String repeated) {
         return report(logged(() -> client.exchange(key()).order(instruction)), done, repeated);

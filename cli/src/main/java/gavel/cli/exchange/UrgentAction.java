@@ -71,6 +71,9 @@ abstract class UrgentAction extends ExchangeAction {
             UrgentOrder.Holders holders = Futures.await(sent.holders());
             if (holders.answered() >= cluster.quorum()) {
                 note("The log gave no outcome: " + e.getMessage());
+            } else if (holders.answered() == 0) {
+                note(
+                        "No validator answered in time, or too few to correct this machine's clock: check that it is right.");
             }
             throw new Failure(
                     Exit.UNAVAILABLE,

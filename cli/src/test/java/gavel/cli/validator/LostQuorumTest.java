@@ -6,6 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +75,43 @@ class LostQuorumTest {
             assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
                     .doesNotContain("hydro");
             assertThat(admin.ok("auction rows north --auction day" + CLUSTER)).contains("suspended");
+        }
+    }
+
+    @Test
+    void validatorsThatRestartInTheOutageHoldEveryUrgentOrderHoweverLarge(@TempDir Path folder) throws Exception {
+        try (Administrator admin = new Administrator(folder)) {
+            start(admin);
+            Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
+            Files.writeString(folder.resolve("lots.csv"), "lot,reserve\nnorth,10\n");
+            Files.writeString(
+                    folder.resolve("border.csv"),
+                    IntStream.range(0, 300)
+                            .mapToObj(lot -> "lot" + lot + ",10,east\n")
+                            .collect(Collectors.joining("", "lot,reserve,border\n", "")));
+            admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
+            admin.ok("exchange list @border.csv --name cut --close +1h" + EXCHANGE);
+            admin.ok("exchange list @lots.csv --name off --close +1h" + EXCHANGE);
+            admin.ok("exchange list @lots.csv --name later --close +1h" + EXCHANGE);
+            String key = admin.ok("account new-key --account @hydro").replaceFirst("(?s).*,(\\w{64}).*", "$1");
+            // This order needs the votes of both survivors, which thus have every listing.
+            admin.stop(config("a"));
+            admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
+            admin.stop(config("b"), config("c"), config("d"));
+            admin.launch(config("c"));
+            admin.launch(config("d"));
+
+            Stream.of(
+                            "withdraw-lots cut --border east",
+                            "cancel off --reason Storm",
+                            "postpone @lots.csv --name later --close +2h --reason Fog",
+                            "suspend hydro",
+                            "change-key hydro --revoke " + key)
+                    .map(order -> CompletableFuture.runAsync(
+                            () -> admin.refused("exchange " + order + EXCHANGE, 3, "held by 2 of 4"),
+                            Thread::startVirtualThread))
+                    .toList()
+                    .forEach(CompletableFuture::join);
         }
     }
 

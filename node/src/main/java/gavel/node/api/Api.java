@@ -60,7 +60,7 @@ public final class Api implements AutoCloseable {
         ConnectionRoutes connection = new ConnectionRoutes(backend);
         AccountRoutes accounts = new AccountRoutes(backend);
         AuditRoutes audit = new AuditRoutes(backend, auctions);
-        ExchangeRoutes exchange = new ExchangeRoutes(backend);
+        ExchangeRoutes exchange = new ExchangeRoutes(backend, auctions);
         // A router tries routes in order, so the hot one is first.
         this.routes = List.of(
                 post(AUCTION + "/entries", bids::submit).openTo(ANYONE),
@@ -98,6 +98,7 @@ public final class Api implements AutoCloseable {
                 post(Urls.CANCELLATIONS, exchange::hold).openTo(ANYONE),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),
+                get(Urls.keys(":auction", ":account"), exchange::keys),
                 get(Urls.OPENAPI, request -> request.replyFile("application/yaml", DESCRIPTION))
                         .openTo(ANYONE));
     }

@@ -30,7 +30,7 @@ final class AuctionRoutes {
         this.backend = backend;
     }
 
-    /** The one answer that a process gives while it recovers. */
+    /** Also while the process recovers. */
     void status(Request request) {
         request.on(backend.core(), () -> {
             Self self = backend.validator().self();
@@ -50,21 +50,28 @@ final class AuctionRoutes {
 
     void auctions(Request request) {
         int from = request.position("from");
-        CurrentLedger.read(backend, request, () -> {
+        Runnable reply = () -> {
             refresh();
             request.reply(Replies.Auctions.page(all, from));
-        });
+        };
+        CurrentLedger.orWhileRecovering(backend, request, () -> CurrentLedger.read(backend, request, reply), reply);
     }
 
     void auction(Request request) {
         String auction = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
-        CurrentLedger.readWhen(
-                backend, request, () -> find(auction).hasEnded(), request.waitMs(), () -> request.reply(find(auction)));
+        int waitMs = request.waitMs();
+        Runnable reply = () -> request.reply(find(auction));
+        CurrentLedger.orWhileRecovering(
+                backend,
+                request,
+                () -> CurrentLedger.readWhen(
+                        backend, request, () -> find(auction).hasEnded(), waitMs, reply),
+                reply);
     }
 
     void listing(Request request) {
         Digest auction = request.auction();
-        backend.quickly(request, () -> {
+        backend.quicklyAtAnyTime(request, () -> {
             if (!listings.reply(
                     request, auction, () -> backend.validator().log().archive().listing(auction))) {
                 // Only the ledger knows whether there is none: the store gets old listings long after a snapshot.

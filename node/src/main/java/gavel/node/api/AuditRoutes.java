@@ -85,10 +85,9 @@ final class AuditRoutes {
 
     void inheritedName(Request request) {
         String name = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
-        CurrentLedger.read(
-                backend,
-                request,
-                () -> request.reply(new Replies.InheritedName(backend.ledger().mayHaveInheritedName(name))));
+        Runnable reply =
+                () -> request.reply(new Replies.InheritedName(backend.ledger().mayHaveInheritedName(name)));
+        CurrentLedger.orWhileRecovering(backend, request, () -> CurrentLedger.read(backend, request, reply), reply);
     }
 
     void checkpoint(Request request) {

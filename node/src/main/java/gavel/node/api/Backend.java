@@ -109,12 +109,17 @@ final class Backend implements AutoCloseable {
     }
 
     /** For the core's thread alone. */
-    void requireRecovered() {
+    boolean isRecovering() {
         // A log that was handed over is final, so no peer could add to it, and one process can serve its past alone.
-        if (!validator.self().active() && ledger().successor().isEmpty()) {
+        recovered |= validator.self().active() || ledger().successor().isPresent();
+        return !recovered;
+    }
+
+    /** For the core's thread alone. */
+    void requireRecovered() {
+        if (isRecovering()) {
             throw new Problem(Problem.Kind.NOT_READY, "it is still catching up with its peers");
         }
-        recovered = true;
     }
 
     void requireHere(String account) {
@@ -139,6 +144,11 @@ final class Backend implements AutoCloseable {
     /** For a read that is nearly always from memory. */
     void quickly(Request request, Runnable step) {
         onReader(quick, request, step);
+    }
+
+    /** The same during recovery too, for what proves itself. */
+    void quicklyAtAnyTime(Request request, Runnable step) {
+        request.on(quick, step);
     }
 
     /** For a read of the disk, or arithmetic. */

@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.core.log.Freshness;
+import gavel.protocol.api.Urls;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -28,7 +29,27 @@ final class CurrentLedger {
                 request, () -> Backend.change(() -> backend.validator().log().whenCurrent(answer)));
     }
 
-    /** The same, but also waits until {@code condition} holds there, or the wait is over. */
+    /**
+     * Runs {@code read}, unless the process still recovers and the reader asks for its word all the same. Then {@code recall} runs on
+     * the core's thread, and the reply is marked. Recovery takes a quorum, and an urgent order must find its auction without one.
+     * It is for public facts only, since a ledger from an old disk may lack a revocation.
+     */
+    static void orWhileRecovering(Backend backend, Request request, Runnable read, Runnable recall) {
+        if (request.number(Urls.RECOVERING, 1).orElse(0) == 0) {
+            read.run();
+            return;
+        }
+        request.on(backend.core(), () -> {
+            if (backend.isRecovering()) {
+                request.incoming().markWithoutQuorum();
+                recall.run();
+            } else {
+                read.run();
+            }
+        });
+    }
+
+    /** Like {@link #read}, but also waits until {@code condition} holds there, or the wait is over. */
     static void readWhen(Backend backend, Request request, BooleanSupplier condition, int waitMs, Runnable step) {
         read(backend, request, () -> backend.onCoreWhen(request, condition, waitMs, step));
     }

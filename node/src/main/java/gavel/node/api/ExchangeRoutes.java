@@ -1,6 +1,9 @@
 package gavel.node.api;
 
+import gavel.protocol.Listing;
+import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
@@ -9,25 +12,28 @@ import java.util.Optional;
 
 /** What tells the exchange where its urgent orders, listings and payouts stand. */
 final class ExchangeRoutes {
-    private static final int URGENT_BYTES = 1024;
+    /** The largest withdraws every lot of an auction. */
+    private static final int URGENT_BYTES = 1024 + Integer.BYTES * Listing.MAX_LOTS;
 
     private final Backend backend;
+    private final AuctionRoutes auctions;
     private final Bodies urgent =
-            new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 1024 * URGENT_BYTES);
+            new Bodies(URGENT_BYTES, "an urgent order has at most " + URGENT_BYTES + " bytes", 16 * URGENT_BYTES);
 
-    ExchangeRoutes(Backend backend) {
+    ExchangeRoutes(Backend backend, AuctionRoutes auctions) {
+        this.auctions = auctions;
         this.backend = backend;
     }
 
     /** A process that still recovers takes one too, since it may be the one that brings the quorum back. */
     void hold(Request request) {
         urgent.read(request, body -> {
-            Order order = OrderRoute.decodeCurrent(body);
-            if (!order.instruction().isUrgent() || !order.verify(backend.cluster())) {
-                throw new Problem(
-                        Problem.Kind.MALFORMED,
-                        "it is not a cancellation, suspension or revocation signed by this cluster's exchange");
-            }
+            Order order = Optional.of(body)
+                    .filter(bytes -> Order.isSigned(backend.cluster(), bytes))
+                    .map(OrderRoute::decodeCurrent)
+                    .filter(signed -> signed.instruction().isUrgent())
+                    .orElseThrow(() -> new Problem(
+                            Problem.Kind.MALFORMED, "it is not an urgent order signed by this cluster's exchange"));
             request.on(
                     backend.core(),
                     () -> Backend.change(() ->
@@ -58,6 +64,18 @@ final class ExchangeRoutes {
                     .map(Auction::terms)
                     .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no auction " + id + " is unsettled"));
             backend.slowly(request, () -> request.reply(new Replies.Terms(terms.digest())));
+        });
+    }
+
+    void keys(Request request) {
+        Digest id = request.auction();
+        String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        backend.onCore(request, () -> {
+            Account account = backend.ledger()
+                    .account(name)
+                    .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled"));
+            request.reply(
+                    backend.ledger().keys(account, auctions.find(id.toString()).id()));
         });
     }
 

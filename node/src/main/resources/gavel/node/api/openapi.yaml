@@ -11,7 +11,7 @@ info:
     times are nanoseconds since 1970 as text. Errors follow RFC 9457.
 
     Trust no single validator. Verify what has a certificate against the cluster file, and believe anything else only
-    from 2q - n validators. A process that has not finished recovery answers only `/v1/status`, `/v1/cancellations` and this file. A read of
+    from 2q - n validators. A process that has not finished recovery answers only `/v1/status`, `/v1/cancellations`, listings, reads with `recovering` and this file. A read of
     auctions or accounts reflects every order that was confirmed before it. A process that is cut off from a quorum waits a
     second and answers from the log as it last had it, with the header `gavel-without-quorum: true`.
 paths:
@@ -63,6 +63,7 @@ paths:
       operationId: auctions
       summary: The auctions, ended ones first
       parameters:
+        - $ref: "#/components/parameters/recovering"
         - $ref: "#/components/parameters/from"
       responses:
         "200":
@@ -76,6 +77,7 @@ paths:
       operationId: auction
       summary: Where one auction stands
       parameters:
+        - $ref: "#/components/parameters/recovering"
         - name: auction
           in: path
           required: true
@@ -469,7 +471,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: holdCancellation
-      summary: Have this process of the first shard hold a cancellation, a suspension or a revocation, with or without a quorum
+      summary: Have this process of the first shard hold a cancellation, a suspension, a revocation or a withdrawal of lots, with or without a quorum
       requestBody:
         required: true
         description: An `Order` of one of those kinds.
@@ -498,6 +500,21 @@ paths:
           description: Oldest first, about 2,000 rows at a time. If there is a `next`, pass it as `from`.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Payouts"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/keys/{account}:
+    get:
+      operationId: auctionKeys
+      summary: Which of an account's keys count in an auction, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - {name: account, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Also for an auction that has ended, so it tells whether a suspension or a revocation reached that.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/AuctionKeys"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/terms:
@@ -586,6 +603,7 @@ paths:
       operationId: inheritedName
       summary: Whether a cluster before a handover had an auction of this name
       parameters:
+        - $ref: "#/components/parameters/recovering"
         - {name: auction, in: path, required: true, description: A name., schema: {type: string}}
       responses:
         "200":
@@ -653,6 +671,7 @@ components:
     from: {name: from, in: query, description: Where the list starts., schema: {type: integer, minimum: 0, default: 0}}
     after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
     counted: {name: counted, in: query, description: "With 1, the answer waits until `held` has every entry that has a receipt.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
+    recovering: {name: recovering, in: query, description: "With 1, a process that has not finished recovery answers from its stored log, with `gavel-without-quorum`.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
   responses:
     NotYet:

@@ -17,6 +17,9 @@ public final class Urls {
     /** The header on a read of the ledger by a process that hears no quorum, and so may lack the latest orders. */
     public static final String WITHOUT_QUORUM_HEADER = "gavel-without-quorum";
 
+    /** The query parameter by which a reader of the auctions takes such an answer from a process that still recovers, too. */
+    public static final String RECOVERING = "recovering";
+
     public static final String OPENAPI = "/v1/openapi.yaml";
     /** Asks for the head of the reply to entries as soon as the validator has them, and marks such a head. */
     public static final String NOTICE_HEADER = "gavel-notice";
@@ -51,6 +54,10 @@ public final class Urls {
 
     public static String terms(Object auction) {
         return auction(auction) + "/terms";
+    }
+
+    public static String keys(Object auction, String account) {
+        return auction(auction) + "/keys/" + account;
     }
 
     public static String entries(Digest auction) {

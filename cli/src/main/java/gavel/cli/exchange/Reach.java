@@ -1,0 +1,56 @@
+package gavel.cli.exchange;
+
+import gavel.client.ClusterException;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Where a suspension or a revocation has voided bids. Its outcome speaks only of the auctions that were unsettled when it was logged.
+ *
+ * @param missed those in which the bids count, and which were unsettled or had yet to close when it was first given
+ * @param earlier those of the last close before that, if the bids count there. The order may have been given on another machine first
+ */
+record Reach(List<Named> reached, List<Named> missed, List<Named> earlier) {
+    record Named(Digest auction, String name) {
+        @Override
+        public String toString() {
+            return name + " (" + auction + ")";
+        }
+    }
+
+    /** @param isVoid says whether the bids are void in a settled auction */
+    static Reach of(Outcome.Barred outcome, List<AuctionInfo> all, long givenNs, Predicate<Digest> isVoid) {
+        long lastCloseNs = all.stream()
+                .filter(auction -> auction.stage() == Stage.SETTLED && auction.closeNs() <= givenNs)
+                .mapToLong(AuctionInfo::closeNs)
+                .max()
+                .orElse(givenNs);
+        Reach reach = new Reach(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        for (AuctionInfo auction : all) {
+            Named named = new Named(auction.id(), auction.name());
+            if (outcome.missed().contains(auction.id())) {
+                reach.missed.add(named);
+            } else if (outcome.reached().contains(auction.id())) {
+                reach.reached.add(named);
+            } else if (auction.stage() == Stage.SETTLED && auction.closeNs() > givenNs) {
+                (isVoid.test(auction.id()) ? reach.reached : reach.missed).add(named);
+            } else if (auction.stage() == Stage.SETTLED && auction.closeNs() == lastCloseNs) {
+                reach.addEarlier(named, isVoid);
+            }
+        }
+        return reach;
+    }
+
+    private void addEarlier(Named auction, Predicate<Digest> isVoid) {
+        try {
+            (isVoid.test(auction.auction()) ? reached : earlier).add(auction);
+        } catch (ClusterException _) {
+            // Validators that are still on 4.0.0 cannot say, and this attempt could not have reached it.
+        }
+    }
+}
