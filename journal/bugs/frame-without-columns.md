@@ -6,6 +6,6 @@
 
 **Cause.** pandas gives no tuples for a frame without columns, so no row is checked.
 
-**Fix.** None yet.
+**Fix.** The same rule as for [a used generator](used-generator-withdraws-all.md).
 
-**Test.** `python/tests/test_frames.py`, which is expected to fail.
+**Test.** `test_what_is_no_book_withdraws_nothing`.

@@ -6,6 +6,9 @@
 
 **Cause.** `Row.note` ignores a cell's number format.
 
-**Fix.** None yet.
+**Fix.** A number in any column of text is read as it is shown, by the code that did so for lots, or refused if its format hides something.
+A reference that the spreadsheet has made a date is still read as 2027-03-01, since what it shows depends on the reader's locale. The same sheet as CSV may spell that otherwise.
 
-**Test.** `ShownReferenceTest`, which is expected to fail.
+**Cost.** In an auction that is open at the upgrade, such a bid keeps the reference 42.
+
+**Test.** `ShownReferenceTest`.

@@ -45,6 +45,10 @@ public final class Row {
         return columns.containsKey(column);
     }
 
+    public boolean isFilled(String column) {
+        return parsed(column, cell -> cell).isPresent();
+    }
+
     public String lot(String column) {
         return text(column, Texts::lot).orElseThrow(() -> empty(column));
     }
@@ -56,7 +60,7 @@ public final class Row {
 
     /** Text that only its writer reads, so a date, an error or a formula does as well as any other. */
     public <T> Optional<T> note(String column, Function<String, T> parse) {
-        return parsed(column, cell -> parse.apply(Texts.restore(cell.text())));
+        return parsed(column, cell -> parse.apply(shown(cell)));
     }
 
     public Money money(String column, PriceUnit unit) {
@@ -106,12 +110,7 @@ public final class Row {
 
     /** Empty if the cell is, or there is no such column. */
     public <T> Optional<T> text(String column, Function<String, T> parse) {
-        return read(
-                column,
-                cell -> parse.apply(
-                        cell.kind() == Grid.Cell.Kind.NUMBER
-                                ? cell.format().name(cell.text())
-                                : Texts.restore(cell.text())));
+        return read(column, cell -> parse.apply(shown(cell)));
     }
 
     public static IllegalArgumentException empty(String column) {
@@ -153,6 +152,10 @@ public final class Row {
         } catch (IllegalArgumentException e) {
             throw new Fault(column, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static String shown(Grid.Cell cell) {
+        return cell.kind() == Grid.Cell.Kind.NUMBER ? cell.format().name(cell.text()) : Texts.restore(cell.text());
     }
 
     private static String inOnePiece(Grid.Cell cell) {

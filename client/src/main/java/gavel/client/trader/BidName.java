@@ -56,7 +56,7 @@ public record BidName(
 
     private static BidName withdrawnIn(Row row) {
         BidName name = in(row, Optional.empty());
-        return name.isOnlyLot() && row.note("amount", text -> text).isPresent()
+        return name.isOnlyLot() && row.isFilled("amount")
                 ? in(row, Optional.of(new Ask(Wish.amountIn(row), row.optionalMegawatts("quantity"))))
                 : name;
     }

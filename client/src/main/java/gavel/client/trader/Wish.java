@@ -101,8 +101,7 @@ public record Wish(
     }
 
     static Money amountIn(Row row) {
-        return row.money(
-                "amount", PriceUnit.of(row.note("quantity", text -> text).isPresent()));
+        return row.money("amount", PriceUnit.of(row.isFilled("quantity")));
     }
 
     private static Wish in(Row row) {

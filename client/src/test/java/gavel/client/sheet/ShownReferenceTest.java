@@ -6,11 +6,9 @@ import gavel.client.trader.Wish;
 import java.io.IOException;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShownReferenceTest {
     @Test
-    @ExpectedToFail(value = "a reference's number format is ignored", withExceptions = AssertionError.class)
     void aNumericReferenceKeepsTheZerosThatItsCellShows() throws IOException {
         byte[] file = Workbooks.workbook(book -> {
             Worksheet sheet = Workbooks.bids(book, "Bids");
