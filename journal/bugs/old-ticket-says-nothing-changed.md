@@ -6,6 +6,6 @@
 
 **Cause.** `Gate` refuses an old token in the same way on every route, though a ticket's status stands for that of the earlier call.
 
-**Fix.** None yet.
+**Fix.** A ticket that comes without this desk's token gets 410, as an unknown one does. That leaves open what became of the call. It cost nothing.
 
-**Test.** `OldTicketTest`, which is expected to fail.
+**Test.** `OldTicketTest`.

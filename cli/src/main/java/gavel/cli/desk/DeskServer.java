@@ -49,6 +49,11 @@ final class DeskServer implements AutoCloseable {
 
     void addApi(Router router, Supplier<Desk> desk) {
         router.get("/api/proof").handler(gate::prove);
+        // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
+        router.get("/api/answers/:ticket").handler(http -> {
+            String ticket = Objects.requireNonNull(http.pathParam("ticket"));
+            (gate.hasToken(http) ? tickets.collect(ticket) : Tickets.GONE).send(http);
+        });
         router.route().handler(gate::requireToken);
         // Given a form's type, the next handler would decode the body, and log what it cannot.
         router.post().handler(http -> {
@@ -57,9 +62,6 @@ final class DeskServer implements AutoCloseable {
         });
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
-        router.get("/api/answers/:ticket")
-                .handler(http -> tickets.collect(Objects.requireNonNull(http.pathParam("ticket")))
-                        .send(http));
         serve(
                 router.get("/api/overview"),
                 (http, _) ->

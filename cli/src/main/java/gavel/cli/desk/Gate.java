@@ -45,9 +45,13 @@ final class Gate {
         }
     }
 
-    void requireToken(RoutingContext http) {
+    boolean hasToken(RoutingContext http) {
         String shown = Objects.requireNonNullElse(http.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        if (MessageDigest.isEqual(bytes("Bearer " + token), bytes(shown))) {
+        return MessageDigest.isEqual(bytes("Bearer " + token), bytes(shown));
+    }
+
+    void requireToken(RoutingContext http) {
+        if (hasToken(http)) {
             http.next();
         } else {
             Answer.problem(401, "Open the whole address that 'gavel desk' printed. It is new at every start.")

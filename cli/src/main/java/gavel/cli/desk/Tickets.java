@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
  * connections, and the next withdrawal would not reach the desk. Thread-safe.
  */
 final class Tickets {
+    static final Answer GONE = Answer.problem(410, "The desk no longer has the answer. The table shows what stands.");
+
     private static final Duration WAIT = Duration.ofMillis(500);
     /** A hidden tab may ask only once a minute. */
     private static final Duration KEPT = Duration.ofMinutes(10);
@@ -50,7 +52,7 @@ final class Tickets {
     Answer collect(String ticket) {
         Job job = slow.get(ticket);
         if (job == null) {
-            return Answer.problem(410, "The desk no longer has the answer. The table shows what stands.");
+            return GONE;
         }
         if (!job.answer.isDone()) {
             return new Answer(202, job.underWay);

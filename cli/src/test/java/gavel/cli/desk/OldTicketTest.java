@@ -8,11 +8,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OldTicketTest {
     @Test
-    @ExpectedToFail(value = "an old token gets 401 for a ticket too", withExceptions = AssertionError.class)
     void aNewDeskDoesNotSayThatAnEarlierDesksCallChangedNothing() throws Exception {
         try (DeskServer server = new DeskServer();
                 HttpClient http = HttpClient.newBuilder()
