@@ -1,35 +1,29 @@
 package gavel.rehearsal.load;
 
 import gavel.client.Times;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
-/** Time relative to the close. It is set once from the wall clock, and after that never jumps. */
+/**
+ * Time relative to the close. It follows the wall clock, as the validators' stamps and their close do. It never goes back,
+ * so that the record keeps the order of events.
+ */
 public final class DayClock {
-    private static final int READINGS = 10;
+    /** A sleep is timed by another clock, which may run at another rate. */
+    private static final long LONGEST_SLEEP_US = 1_000_000;
 
     private final long closeNs;
-    private final long closeNanoTime;
+    private final LongSupplier wallNs;
+    private final AtomicLong latestNs = new AtomicLong(Long.MIN_VALUE);
 
     public DayClock(long closeNs) {
-        this.closeNs = closeNs;
-        closeNanoTime = closeNs - wallAheadNs(Times::nowNs, System::nanoTime);
+        this(closeNs, Times::nowNs);
     }
 
-    /** A pause between reading the two clocks would put the whole day out by as much, so the quickest reading counts. */
-    static long wallAheadNs(LongSupplier wallNs, LongSupplier monotonicNs) {
-        long quickestNs = Long.MAX_VALUE;
-        long aheadNs = 0;
-        for (int reading = 0; reading < READINGS; reading++) {
-            long beforeNs = monotonicNs.getAsLong();
-            long readNs = wallNs.getAsLong();
-            long tookNs = monotonicNs.getAsLong() - beforeNs;
-            if (tookNs < quickestNs) {
-                quickestNs = tookNs;
-                aheadNs = readNs - (beforeNs + tookNs / 2);
-            }
-        }
-        return aheadNs;
+    DayClock(long closeNs, LongSupplier wallNs) {
+        this.closeNs = closeNs;
+        this.wallNs = wallNs;
     }
 
     long closeNs() {
@@ -37,7 +31,7 @@ public final class DayClock {
     }
 
     public long nowUs() {
-        return Math.floorDiv(System.nanoTime() - closeNanoTime, 1000);
+        return stampUs(latestNs.accumulateAndGet(wallNs.getAsLong(), Math::max));
     }
 
     public long nowMs() {
@@ -51,7 +45,7 @@ public final class DayClock {
 
     public void sleepUntilMs(long atMs) throws InterruptedException {
         for (long leftUs = atMs * 1000 - nowUs(); leftUs > 0; leftUs = atMs * 1000 - nowUs()) {
-            LockSupport.parkNanos(leftUs * 1000);
+            LockSupport.parkNanos(Math.min(leftUs, LONGEST_SLEEP_US) * 1000);
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }

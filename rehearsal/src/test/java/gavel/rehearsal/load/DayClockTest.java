@@ -2,25 +2,23 @@ package gavel.rehearsal.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class DayClockTest {
-    private static final long AHEAD_NS = Duration.ofDays(20_000).toNanos();
+    private long wallNs = 5_000_000_000L;
+    private final DayClock clock = new DayClock(9_000_000_000L, () -> wallNs);
 
-    private long nowNs;
-    private int reads;
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 29, 30})
-    void aPauseWhileItIsSetDoesNotPutItOut(int pausedRead) {
-        assertThat(DayClock.wallAheadNs(() -> read(pausedRead) + AHEAD_NS, () -> read(pausedRead)))
-                .isEqualTo(AHEAD_NS);
+    @Test
+    void itAgreesWithAStampOfTheSameMomentHoweverTheWallClockHasRun() {
+        assertThat(clock.nowUs()).isEqualTo(-4_000_000);
+        wallNs += 3_000_000_000L;
+        assertThat(clock.nowUs()).isEqualTo(clock.stampUs(wallNs)).isEqualTo(-1_000_000);
     }
 
-    private long read(int pausedRead) {
-        nowNs += ++reads == pausedRead ? Duration.ofMillis(21).toNanos() : 30;
-        return nowNs;
+    @Test
+    void whatHappensLaterIsNeverRecordedAsEarlier() {
+        long beforeUs = clock.nowUs();
+        wallNs -= 1_000_000_000L;
+        assertThat(clock.nowUs()).isEqualTo(beforeUs);
     }
 }
