@@ -1,7 +1,7 @@
 /** Tunnels through the proxy that HTTPS_PROXY names. TLS runs inside, so the proxy cannot pass for a validator. */
 import { once } from "node:events";
 import { request } from "node:http";
-import type { Socket } from "node:net";
+import { BlockList, isIP, type Socket } from "node:net";
 
 const LOOPBACK = /^(127(\.\d+){3}|::1)$/;
 
@@ -9,20 +9,31 @@ const variable = (name: string) => process.env[name] || process.env[name.toUpper
 
 export const authority = (host: string, port: number) => `${host.includes(":") ? `[${host}]` : host}:${port}`;
 
-function isDirect(host: string): boolean {
+function isInRange(host: string, range: string): boolean {
+  const [, start = "", bits] = /^(.+)\/(\d+)$/.exec(range) ?? [];
+  const family = isIP(host) === 4 ? "ipv4" : "ipv6";
+  if (isIP(host) === 0 || isIP(start) !== isIP(host) || Number(bits) > (family === "ipv4" ? 32 : 128)) {
+    return false;
+  }
+  const list = new BlockList();
+  list.addSubnet(start, Number(bits), family);
+  return list.check(host, family);
+}
+
+export function isDirect(host: string, port: number): boolean {
   const names = `localhost,${variable("no_proxy")}`
     .toLowerCase()
     .split(/[,\s]+/)
     .filter(Boolean);
-  return (
-    LOOPBACK.test(host) || names.some((name) => name === "*" || `.${host}`.endsWith(name.replace(/^(\*?\.)?/, ".")))
-  );
+  const isUnder = (name: string) =>
+    [host, authority(host, port)].some((target) => `.${target}`.endsWith(name.replace(/^(\*?\.)?/, ".")));
+  return LOOPBACK.test(host) || names.some((name) => name === "*" || isUnder(name) || isInRange(host, name));
 }
 
 /** Nothing if there is no proxy, the host is this machine, or NO_PROXY covers it. */
 export async function throughProxy(host: string, port: number, signal: AbortSignal): Promise<Socket | undefined> {
   const setting = variable("https_proxy");
-  if (setting === "" || isDirect(host.toLowerCase())) {
+  if (setting === "" || isDirect(host.toLowerCase(), port)) {
     return undefined;
   }
   const proxy = URL.parse(setting.includes("://") ? setting : `http://${setting}`);

@@ -79,7 +79,7 @@ public final class Dialer implements AutoCloseable {
         Roster.Endpoint endpoint = member.endpoints().get(shard);
         Optional<HttpProxy> proxy;
         try {
-            proxy = HttpProxy.to(endpoint.host(), environment);
+            proxy = HttpProxy.to(endpoint.host(), endpoint.apiPort(), environment);
         } catch (IOException malformed) {
             return CompletableFuture.failedFuture(malformed);
         }

@@ -1,8 +1,11 @@
 package gavel.client.net;
 
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.PasswordAuthentication;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -17,9 +20,9 @@ public record HttpProxy(String host, int port, Optional<PasswordAuthentication> 
     private static final int MAX_PORT = 65_535;
 
     /** The one that HTTPS_PROXY names, unless {@code target} is this machine or NO_PROXY covers it. */
-    public static Optional<HttpProxy> to(String target, Map<String, String> environment) throws IOException {
+    public static Optional<HttpProxy> to(String target, int port, Map<String, String> environment) throws IOException {
         String setting = variable(environment, "https_proxy");
-        if (setting.isEmpty() || isDirect(target.toLowerCase(Locale.ROOT), variable(environment, "no_proxy"))) {
+        if (setting.isEmpty() || isDirect(target.toLowerCase(Locale.ROOT), port, variable(environment, "no_proxy"))) {
             return Optional.empty();
         }
         try {
@@ -41,12 +44,28 @@ public record HttpProxy(String host, int port, Optional<PasswordAuthentication> 
         return new IOException("HTTPS_PROXY must have the form http://[user:password@]host:port");
     }
 
-    private static boolean isDirect(String target, String exceptions) {
+    private static boolean isDirect(String target, int port, String exceptions) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(target);
         return (literal != null && literal.isLoopbackAddress())
                 || Stream.of(("localhost," + exceptions.toLowerCase(Locale.ROOT)).split("[,\\s]+", -1))
                         .map(name -> name.replaceFirst("^\\*?\\.", ""))
-                        .anyMatch(name -> name.equals("*") || (!name.isEmpty() && ("." + target).endsWith("." + name)));
+                        .filter(name -> !name.isEmpty())
+                        .anyMatch(name -> name.equals("*")
+                                || ("." + target).endsWith("." + name)
+                                || ("." + NetUtil.toSocketAddressString(target, port)).endsWith("." + name)
+                                || (literal != null && name.contains("/") && isInRange(literal, name)));
+    }
+
+    private static boolean isInRange(InetAddress address, String range) {
+        String[] parts = range.split("/", 2);
+        try {
+            return new IpSubnetFilterRule(
+                            InetAddress.ofLiteral(parts[0]), Integer.parseInt(parts[1]), IpFilterRuleType.ACCEPT)
+                    .matches(new InetSocketAddress(address, 0));
+        } catch (IllegalArgumentException _) {
+            // Other programs share the variable, and may understand it.
+            return false;
+        }
     }
 
     private static PasswordAuthentication login(String userInfo) {

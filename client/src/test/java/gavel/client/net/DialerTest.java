@@ -87,10 +87,18 @@ class DialerTest {
         "offgrid.example, true",
         "localhost, false",
         "::1, false",
-        "192.0.2.1, true"
+        "192.0.2.1, true",
+        "a.one.example, false",
+        "two.example, true",
+        "198.51.100.7, false",
+        "2001:db8::1, false",
+        "2001:db8::2, true",
+        "fd12::3, false"
     })
     void thisMachineAndTheExceptionsAreReachedDirectly(String host, boolean proxied) throws IOException {
-        assertThat(HttpProxy.to(host, Map.of("https_proxy", "proxy.example:3128", "NO_PROXY", "other, .grid.example"))
+        String exceptions = "other, .grid.example,a/b,10.0.0.0/99,one.example:7443,two.example:80,198.51.100.0/24,"
+                + "[2001:db8::1]:7443,fd00::/8";
+        assertThat(HttpProxy.to(host, 7443, Map.of("https_proxy", "proxy.example:3128", "NO_PROXY", exceptions))
                         .isPresent())
                 .isEqualTo(proxied);
     }
@@ -103,7 +111,7 @@ class DialerTest {
                 "proxy.example:99999"
             })
     void aProxyThatCannotBeUsedIsRefusedWithoutItsPassword(String setting) {
-        assertThatThrownBy(() -> HttpProxy.to("gavel.example", Map.of("HTTPS_PROXY", setting)))
+        assertThatThrownBy(() -> HttpProxy.to("gavel.example", 7443, Map.of("HTTPS_PROXY", setting)))
                 .hasMessageStartingWith("HTTPS_PROXY must")
                 .hasMessageNotContaining("secret");
     }

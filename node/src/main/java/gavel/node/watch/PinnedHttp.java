@@ -44,7 +44,7 @@ record PinnedHttp(SSLSocketFactory sockets, String host, int port, Optional<Http
     static PinnedHttp reach(Roster.Member member, int shard) throws IOException {
         Roster.Endpoint endpoint = member.endpoints().get(shard);
         SSLSocketFactory sockets = sockets(member);
-        Optional<HttpProxy> proxy = HttpProxy.to(endpoint.host(), System.getenv());
+        Optional<HttpProxy> proxy = HttpProxy.to(endpoint.host(), endpoint.apiPort(), System.getenv());
         if (proxy.isPresent()) {
             return new PinnedHttp(sockets, endpoint.host(), endpoint.apiPort(), proxy);
         }
