@@ -1,0 +1,23 @@
+package gavel.cli.validator;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A passphrase is the same whichever editor saved it. */
+class PassphraseFileTest {
+    @Test
+    @ExpectedToFail(value = "the byte order mark becomes part of the passphrase", withExceptions = AssertionError.class)
+    void aByteOrderMarkIsNoPartOfThePassphrase(@TempDir Path folder) throws IOException {
+        Files.writeString(folder.resolve("marked"), "\uFEFFa long passphrase\r\n");
+        Files.writeString(folder.resolve("plain"), "a long passphrase\n");
+        try (Administrator admin = new Administrator(folder)) {
+            admin.init(1, "a", 1, "");
+            admin.ok("validator backup @1/a/validator-0.json --out @backup.json --passphrase-file @marked");
+            admin.ok("validator restore @backup.json --keys @restored --passphrase-file @plain");
+        }
+    }
+}
