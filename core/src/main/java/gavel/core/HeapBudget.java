@@ -27,21 +27,11 @@ final class HeapBudget {
     HeapBudget(Self self, Collection<AuctionRun> runs) {
         this.self = self;
         this.runs = runs;
-        apportion();
     }
 
-    /** Gives the entries what their rows leave of the heap. Call it often. */
-    void apportion() {
-        int weight = lotsWeight();
-        for (AuctionRun run : runs) {
-            weight += IntStream.rangeClosed(1, self.cluster().size())
-                            .map(run.lanes()::taken)
-                            .sum()
-                    - run.lanes().unfiled();
-        }
-        long heapBytes = self.host().heapBytes();
-        self.heapSpace()
-                .resize(ShardLimits.entriesOnHeap(heapBytes, weight), ShardLimits.pagesToMove(heapBytes, weight));
+    /** Call it often. */
+    void apportion(int accounts) {
+        self.heapSpace().apportion(accounts, lots());
     }
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */
@@ -63,10 +53,10 @@ final class HeapBudget {
 
     /** A small heap holds no more than its limit and its slack, whatever its peers have certified. */
     long takenBytes() {
+        int weight = Math.min(
+                limit() - left(), limit() + ShardLimits.slackIn(self.host().heapBytes()));
         return (long) self.heapSpace().entries() * (Entries.SIZE + Digest.SIZE)
-                + ShardLimits.heapBytesOf(Math.min(
-                        limit() - left(),
-                        limit() + ShardLimits.slackIn(self.host().heapBytes())));
+                + Math.max(self.heapSpace().tableBytes(), ShardLimits.heapBytesOf(weight));
     }
 
     private int leftByBatches() {
@@ -168,10 +158,15 @@ final class HeapBudget {
     }
 
     private int lotsWeight() {
-        int lots = -ShardLimits.freeLotsIn(self.host().heapBytes());
+        return ShardLimits.ENTRIES_PER_LOT
+                * Math.max(0, lots() - ShardLimits.freeLotsIn(self.host().heapBytes()));
+    }
+
+    private int lots() {
+        int lots = 0;
         for (AuctionRun run : runs) {
             lots += run.auction().listing().lots().size();
         }
-        return ShardLimits.ENTRIES_PER_LOT * Math.max(0, lots);
+        return lots;
     }
 }

@@ -338,7 +338,7 @@ public final class Validator {
                         .allMatch(run -> run.auction().listing().closeNs() > soonNs);
         self.congestion().tick();
         retireRuns();
-        heap.apportion();
+        heap.apportion(log.ledger().accountCount());
         self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), self::broadcast);
         refill.tick();
         cancelled.tick();

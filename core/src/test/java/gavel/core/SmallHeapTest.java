@@ -131,6 +131,22 @@ class SmallHeapTest {
     }
 
     @Test
+    void anAuctionThatItRefillsKeepsNoMoreEntriesOnTheHeapThanOnTheDay() {
+        Digest auction = list(1, Duration.ofSeconds(6));
+        bid(auction, 2 * LIMIT / 3);
+        int onTheDay = up.get(SMALL).self().heapSpace().entries();
+        agenda.runFor(Duration.ofSeconds(20));
+        stop();
+
+        // The refill then stays in memory, with all of its batches.
+        withheld = (_, message) -> message instanceof OpeningMessage;
+        start(SMALL, VirtualHost.emptyDisk(), false);
+        agenda.runFor(Duration.ofSeconds(15));
+
+        assertThat(up.get(SMALL).self().heapSpace().entries()).isBetween(1, onTheDay + 2 * BIDS_IN_A_BATCH);
+    }
+
+    @Test
     void lotsCountAgainstItsLimit() {
         list(LOTS / 2, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isFalse();

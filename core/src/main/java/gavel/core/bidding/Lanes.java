@@ -46,6 +46,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchId;
@@ -129,8 +130,9 @@ public final class Lanes {
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
         BookLock lock = new BookLock(self.host());
-        SlotIndex index = new SlotIndex(salt, self.heapSpace());
-        Book lines = new Book(index, listing.market().collateral() == Collateral.DEPOSIT, salt, self.heapSpace());
+        PagedRows.Overflow space = self.heapSpace().of(replica.auction());
+        SlotIndex index = new SlotIndex(salt, space);
+        Book lines = new Book(index, listing.market().collateral() == Collateral.DEPOSIT, salt, space);
         DepositCounter counter = auction.get().hasLines() ? lines : new OldDeposits(salt);
         this.slots = lock.guard(index);
         this.book = lock.guard(lines);
@@ -191,11 +193,6 @@ public final class Lanes {
     /** The room that a validator's lanes take in this auction. */
     public int taken(int owner) {
         return replica.taken(owner);
-    }
-
-    /** The entries of all validators that take room, but have no rows in the tables yet. */
-    public int unfiled() {
-        return checker.behind();
     }
 
     public int bids(int owner) {

@@ -10,16 +10,46 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * Decides what the heap keeps of a process's auctions. A standard day stays there whole, so that its close reads no disk. As
  * the shard fills, the oldest entries are left in the store. When it is nearly full, the
  * {@link PagedRows} of its tables move out as well. journal/flat-storage.md has the figures.
+ *
+ * <p>It goes by the bytes that the tables say they have taken, since the same number of entries can take very different amounts.
  */
-public final class HeapSpace implements PagedRows.Overflow {
+public final class HeapSpace {
     /** Letting go takes a sync, so it happens in steps of this part. */
     private static final int STEPS = 16;
+
+    /** For work in progress, of which a small heap has less. */
+    private static final long WORKING_BYTES = 200 << 20;
+
+    /** An entry with its slot, and some room for the collector to move it. */
+    private static final int BYTES_PER_BODY = 480;
+
+    private static final int BYTES_PER_ACCOUNT = 300;
+
+    /** A lot's name, reserve and result. */
+    private static final int BYTES_PER_LOT = 800;
+
+    /** How full the tables and the entries may make the rest of the heap. It is just more than a standard day takes. */
+    private static final int PERCENT_WITH_BODIES = 55;
+
+    /** The same for the tables alone. The rest is for the tally, the clients and the collector. */
+    private static final int PERCENT_FOR_ROWS = 65;
+
+    /** Past this no bid is taken. Rows move only as their own table grows, and cells and headers never do. */
+    private static final int PERCENT_AT_MOST = 90;
+
+    /** Tables that are nearly empty take megabytes, which are no reason to refuse a bid. */
+    private static final long NEVER_FULL_BYTES = 32 << 20;
 
     private record Kept(BatchBody body, Supplier<Entries> disk) {
         int count() {
@@ -27,7 +57,29 @@ public final class HeapSpace implements PagedRows.Overflow {
         }
     }
 
+    /** What one auction's tables take. They may go on counting here after it has been forgotten, to no effect. */
+    private final class Tables implements PagedRows.Overflow {
+        final AtomicLong bytes = new AtomicLong();
+
+        @Override
+        public void count(long more) {
+            bytes.addAndGet(more);
+        }
+
+        @Override
+        public int pagesToMove() {
+            return HeapSpace.this.pagesToMove();
+        }
+
+        @Override
+        public LongBuffer allocate(int words) {
+            return host.store().scratch(words);
+        }
+    }
+
     private final Host host;
+    private final Map<Digest, Tables> byAuction = new ConcurrentHashMap<>();
+    private final List<Consumer<Digest>> onForgotten = new CopyOnWriteArrayList<>();
     private final Deque<Kept> oldestFirst = new ArrayDeque<>();
     private final Shelf shelf = new Shelf();
     private int entries;
@@ -35,17 +87,44 @@ public final class HeapSpace implements PagedRows.Overflow {
     /** Forgotten entries, whose slabs those that stay may be keeping in memory. */
     private int forgotten;
 
-    private int mostEntries = Integer.MAX_VALUE;
-    private volatile int pagesToMove;
+    private volatile long ledgerBytes;
 
     HeapSpace(Host host) {
         this.host = host;
     }
 
-    /** Says how many entries there is room for now, and how fast the rows must move out. */
-    public void resize(int forEntries, int pagesToMove) {
-        mostEntries = Math.min(forEntries, host.threshold(Threshold.ENTRIES_ON_HEAP));
-        this.pagesToMove = pagesToMove;
+    /** What is set aside for work in progress. */
+    public static long workingBytes(long heapBytes) {
+        return Math.min(WORKING_BYTES, heapBytes / 2);
+    }
+
+    /** For the tables of an auction that is in memory, until it is {@linkplain #forget forgotten}. */
+    public PagedRows.Overflow of(Digest auction) {
+        return byAuction.computeIfAbsent(auction, _ -> new Tables());
+    }
+
+    /** For one who keeps such tables outside the core, and must let go of them too. */
+    public void whenForgotten(Consumer<Digest> letGo) {
+        onForgotten.add(letGo);
+    }
+
+    /** All that is counted but the entries themselves. For any thread. */
+    public long tableBytes() {
+        long bytes = ledgerBytes;
+        for (Tables tables : byAuction.values()) {
+            bytes += tables.bytes.get();
+        }
+        return bytes;
+    }
+
+    /** Whether the process must take no more bids. */
+    public boolean isFull() {
+        return tableBytes() > Math.max(NEVER_FULL_BYTES, part(PERCENT_AT_MOST));
+    }
+
+    /** Gives the entries what the tables and the ledger leave of the heap. Call it often. */
+    public void apportion(int accounts, int lots) {
+        ledgerBytes = (long) BYTES_PER_ACCOUNT * accounts + (long) BYTES_PER_LOT * lots;
         trim();
     }
 
@@ -59,7 +138,7 @@ public final class HeapSpace implements PagedRows.Overflow {
         if (kept.count() == 0) {
             return;
         }
-        if (wasRead && entries + kept.count() > mostEntries) {
+        if (wasRead && entries + kept.count() > mostEntries()) {
             body.leaveOn(disk);
         } else {
             oldestFirst.add(kept);
@@ -80,6 +159,8 @@ public final class HeapSpace implements PagedRows.Overflow {
 
     /** The auction leaves memory. */
     public void forget(Digest auction) {
+        byAuction.remove(auction);
+        onForgotten.forEach(letGo -> letGo.accept(auction));
         oldestFirst.removeIf(kept -> kept.body().header().auction().equals(auction));
         int staying = oldestFirst.stream().mapToInt(Kept::count).sum();
         forgotten = staying == 0 ? 0 : forgotten + entries - staying;
@@ -97,17 +178,22 @@ public final class HeapSpace implements PagedRows.Overflow {
         }
     }
 
-    @Override
+    /** How many pages of rows leave the heap for each new one. The second makes room for the cells. */
     public int pagesToMove() {
-        return pagesToMove;
+        return tableBytes() < part(PERCENT_FOR_ROWS) ? 0 : 2;
     }
 
-    @Override
-    public LongBuffer allocate(int words) {
-        return host.store().scratch(words);
+    private int mostEntries() {
+        long bytes = workingBytes(host.heapBytes()) / 4 + Math.max(0, part(PERCENT_WITH_BODIES) - tableBytes());
+        return Math.clamp(bytes / BYTES_PER_BODY, 0, host.threshold(Threshold.ENTRIES_ON_HEAP));
+    }
+
+    private long part(int percent) {
+        return (host.heapBytes() - workingBytes(host.heapBytes())) / 100 * percent;
     }
 
     private void trim() {
+        int mostEntries = mostEntries();
         if (entries <= mostEntries) {
             return;
         }

@@ -45,7 +45,7 @@ public final class LeafIndex {
     private final List<Run> runs = new ArrayList<>();
 
     /** The entries' serial numbers. */
-    private final Cells cells = new Cells();
+    private final Cells cells;
 
     /** The runs whose entries have no cells yet. */
     private final Deque<Run> unindexed = new ArrayDeque<>();
@@ -56,6 +56,7 @@ public final class LeafIndex {
     /** @param salt secret from bidders, who could otherwise grind leaves that collide */
     LeafIndex(long salt, PagedRows.Overflow overflow) {
         this.words = new PagedRows(1, overflow);
+        this.cells = new Cells(overflow);
         this.salt = salt;
     }
 

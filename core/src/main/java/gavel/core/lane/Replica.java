@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.BatchCertificate;
 import gavel.protocol.lane.BatchHeader;
@@ -37,6 +38,7 @@ public final class Replica {
     private final SpareBatches spares;
     private final HeaderIndex headers;
     private final VoteCollector votes;
+    private final PagedRows.Overflow space;
     private final LeafIndex leaves;
     /** In order of their ids. */
     private final List<Lane> lanes = new ArrayList<>();
@@ -60,7 +62,8 @@ public final class Replica {
         this.headers = new HeaderIndex(self, disk);
         this.spares = new SpareBatches(self, disk);
         this.votes = new VoteCollector(self.cluster());
-        this.leaves = new LeafIndex(self.host().random().nextLong(), self.heapSpace());
+        this.space = self.heapSpace().of(auction);
+        this.leaves = new LeafIndex(self.host().random().nextLong(), space);
         this.leftToLoad = heap.mostToLoad();
         load();
     }
@@ -352,6 +355,7 @@ public final class Replica {
             lane.promise(stored.promise());
         }
         lane.hold(batch);
+        space.count(ShardLimits.HEAP_BYTES_PER_BATCH);
     }
 
     /** Whether a batch is firm or in this boot's own lane, so that no other batch is a better place for its entries. */
@@ -368,6 +372,7 @@ public final class Replica {
         if (leftToLoad >= 0) {
             leaves.addForLater(batch, self.host().monotonicNs());
             lane(batch.lane()).hold(batch);
+            space.count(ShardLimits.HEAP_BYTES_PER_BATCH);
         }
     }
 

@@ -1,5 +1,7 @@
 package gavel.core.lane;
 
+import static gavel.core.host.HeapSpace.workingBytes;
+
 import gavel.core.host.Self;
 import gavel.protocol.close.Cut;
 
@@ -49,22 +51,10 @@ public final class ShardLimits {
     /** What stays on the heap of an entry and its withdrawals, once {@code HeapSpace} has moved their rows out. */
     private static final int HEAP_BYTES_PER_ENTRY = 300;
 
-    /** An entry's rows and cells while all of them are on the heap. */
-    private static final int HEAP_BYTES_PER_ROW = 400;
-
-    /** The entry itself with its slot, and some room for the collector to move it. */
-    private static final int HEAP_BYTES_PER_BODY = 480;
-
-    /** How full the rows may make the heap. The rest is for the tally, the clients and the collector. */
-    private static final int PERCENT_FOR_ROWS = 65;
-
-    /** The same with the entries, which become garbage as they leave. It is just more than a standard day takes. */
-    private static final int PERCENT_WITH_BODIES = 55;
+    /** A batch's header, certificate and their like, which never leave the heap. */
+    public static final int HEAP_BYTES_PER_BATCH = ENTRIES_PER_BATCH * HEAP_BYTES_PER_ENTRY;
 
     private static final int LIVE_BYTES_PER_ENTRY = 280;
-
-    /** For the accounts and for work in progress, of which a small heap has less. */
-    private static final long WORKING_HEAP_BYTES = 200 << 20;
 
     private static final int PREPARED_CHUNK_BYTES = 800 << 10;
 
@@ -83,24 +73,6 @@ public final class ShardLimits {
     /** The shard's limit, or less for a process whose heap could not open that many. */
     public static int entriesIn(long heapBytes) {
         return Math.clamp((heapBytes - workingBytes(heapBytes)) / HEAP_BYTES_PER_ENTRY, 0, ENTRIES_PER_SHARD);
-    }
-
-    /** How many entries the heap keeps whole, when the auctions in memory weigh so much. */
-    public static int entriesOnHeap(long heapBytes, int weight) {
-        long bytes = workingBytes(heapBytes) / 4 + Math.max(0, leftByRows(heapBytes, weight, PERCENT_WITH_BODIES));
-        return Math.clamp(bytes / HEAP_BYTES_PER_BODY, 0, Integer.MAX_VALUE);
-    }
-
-    /** How many pages of rows then leave the heap for each new one. Past the limit they make room for the withdrawals' cells. */
-    public static int pagesToMove(long heapBytes, int weight) {
-        if (leftByRows(heapBytes, weight, PERCENT_FOR_ROWS) > 0) {
-            return 0;
-        }
-        return weight < entriesIn(heapBytes) ? 1 : 2;
-    }
-
-    private static long leftByRows(long heapBytes, int weight, int percent) {
-        return (heapBytes - workingBytes(heapBytes)) / 100 * percent - (long) HEAP_BYTES_PER_ROW * weight;
     }
 
     /** The lots that take none of those entries' room. In a full heap that is the largest auction, or 28 standard ones. */
@@ -134,10 +106,6 @@ public final class ShardLimits {
     /** They may take half of the working memory. A validator of 21 has about 75 on a standard day, and 110 with a third down. */
     public static int preparedChunksIn(long heapBytes) {
         return (int) (workingBytes(heapBytes) / 2 / PREPARED_CHUNK_BYTES);
-    }
-
-    private static long workingBytes(long heapBytes) {
-        return Math.min(WORKING_HEAP_BYTES, heapBytes / 2);
     }
 
     /**

@@ -45,8 +45,10 @@ final class HeadFinder {
         this.auction = auction;
         this.lanes = lanes;
         this.onChange = onChange;
-        this.table =
-                new HeadTable(auction.bidders()::isBarred, self.host().random().nextLong(), self.heapSpace());
+        this.table = new HeadTable(
+                auction.bidders()::isBarred,
+                self.host().random().nextLong(),
+                self.heapSpace().of(auction.id()));
         this.filedAtNs = self.host().monotonicNs();
         this.knownBars = auction.bidders().barCount();
     }

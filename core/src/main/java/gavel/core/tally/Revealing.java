@@ -4,6 +4,7 @@ import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
@@ -43,6 +44,7 @@ final class Revealing {
     private final FirmLanes lanes;
     private final Supplier<Optional<Opened>> opened;
     private final BiConsumer<OpenedCut, Opened> then;
+    private final PagedRows.Overflow space;
 
     /** Each lane's batches as they were given to the register. */
     private final Map<LaneId, List<CheckedBatch>> filed = new HashMap<>();
@@ -66,12 +68,13 @@ final class Revealing {
         this.lanes = lanes;
         this.opened = opened;
         this.then = then;
+        this.space = self.heapSpace().of(auction.id());
         this.register = emptyRegister();
     }
 
     private Register emptyRegister() {
         return new Register(
-                auction.listing().lots().size(), self.host().random().nextLong(), self.heapSpace());
+                auction.listing().lots().size(), self.host().random().nextLong(), space);
     }
 
     void advance() {

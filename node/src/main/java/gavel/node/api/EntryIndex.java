@@ -8,15 +8,18 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.BatchId;
 import java.lang.ref.WeakReference;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -24,12 +27,28 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Where each key's entries are among one auction's stored batches, certified or not. It takes two longs for an entry, which can
- * leave the heap, and an int. It looks up only those that an account does not know. For one thread.
+ * Where each key's entries are among one auction's stored batches, certified or not. It takes three longs for an entry, which can
+ * leave the heap, and no object for a key until that asks. It looks up only those that an account does not know. For one thread.
  */
 final class EntryIndex {
     /** Bounds the reading for one reply. */
     private static final int BATCHES_PER_PAGE = 256;
+
+    // An entry's columns. A key's entries are a chain back from its latest, by their rows plus one.
+    private static final int PREFIX = 0;
+    private static final int BATCH_AND_INDEX = 1;
+    private static final int PREVIOUS = 2;
+
+    /** A key's only column. */
+    private static final int LATEST = 0;
+
+    /** Fewer places than this are collected anew for each question. */
+    private static final int WORTH_KEEPING = 32;
+
+    /** A place that is kept, with its sorted prefix and its part of the objects. */
+    private static final int PLACE_BYTES = 20;
+
+    private static final int SOURCE_BYTES = 150;
 
     private static final long[] NO_REPEATS = {};
 
@@ -59,7 +78,9 @@ final class EntryIndex {
         int[] rows = new int[1];
 
         int count;
-        private final BitSet forged = new BitSet(0);
+
+        /** The last row that it has been given. */
+        private int latest = -1;
 
         /** The prefixes of the first {@link #sorted} entries, kept so that an account that asks often costs no sorting. */
         private SlotPrefixes prefixes = SlotPrefixes.NONE;
@@ -69,29 +90,36 @@ final class EntryIndex {
 
         private int sorted;
 
-        void add(int row) {
-            if (count == rows.length) {
-                rows = Arrays.copyOf(rows, count + count / 2 + 1);
+        /** Adds the rows that it lacks of a chain, and returns how many. */
+        int catchUp(int last) {
+            int[] news = IntStream.iterate(last, row -> row > latest, row -> (int) words.get(row, PREVIOUS) - 1)
+                    .toArray();
+            if (count + news.length > rows.length) {
+                rows = Arrays.copyOf(rows, count + Math.max(count / 2, news.length));
             }
-            rows[count++] = row;
+            for (int i = news.length - 1; i >= 0; i--) {
+                rows[count++] = news[i];
+            }
+            latest = last;
+            return news.length;
         }
 
         long prefix(int place) {
-            return words.get(rows[place], 0);
+            return words.get(rows[place], PREFIX);
         }
 
         int batch(int place) {
-            return (int) (words.get(rows[place], 1) >>> Integer.SIZE);
+            return (int) (words.get(rows[place], BATCH_AND_INDEX) >>> Integer.SIZE);
         }
 
         int index(int place) {
-            return (int) words.get(rows[place], 1);
+            return (int) words.get(rows[place], BATCH_AND_INDEX);
         }
 
         SlotPrefixes prefixes() {
             if (sorted < count) {
                 long[] news = IntStream.range(sorted, count)
-                        .filter(place -> !forged.get(place))
+                        .filter(place -> !forged.get(rows[place]))
                         .mapToLong(this::prefix)
                         .sorted()
                         .toArray();
@@ -106,13 +134,12 @@ final class EntryIndex {
         }
 
         void discard(int forgery) {
-            forged.set(forgery);
+            forged.set(rows[forgery]);
             unsort();
         }
 
         void keepFirst(int most) {
             if (count > most) {
-                forged.clear(most, count);
                 count = most;
                 unsort();
             }
@@ -125,7 +152,7 @@ final class EntryIndex {
          * @param start from 0 to 1, where among them to begin going round
          */
         IntStream of(SlotPrefixes wanted, double start) {
-            IntPredicate isWanted = place -> !forged.get(place) && wanted.has(prefix(place));
+            IntPredicate isWanted = place -> !forged.get(rows[place]) && wanted.has(prefix(place));
             long left =
                     wanted.size() + Arrays.stream(repeats).filter(wanted::has).count();
             int searched = left > Limits.OWN_ENTRIES ? count : 0;
@@ -148,16 +175,20 @@ final class EntryIndex {
     private final LaneStore disk;
     private final int shard;
 
-    /** For each entry its prefix, and then its batch's position over its index there. */
+    private final PagedRows.Overflow space;
+    private final SlotTable keyNumbers;
+    private final BitSet forged = new BitSet();
     private final PagedRows words;
 
     private final List<Source> batches = new ArrayList<>();
-    private final Map<VerifyingKey, Places> byKey = new HashMap<>();
+    private final Map<VerifyingKey, Places> kept = new HashMap<>();
     private int added;
     private int size;
 
-    EntryIndex(LaneStore disk, int shard, PagedRows.Overflow overflow) {
-        this.words = new PagedRows(2, overflow);
+    EntryIndex(LaneStore disk, int shard, PagedRows.Overflow space) {
+        this.space = space;
+        this.keyNumbers = new SlotTable(LATEST + 1, new SecureRandom().nextLong(), space);
+        this.words = new PagedRows(PREVIOUS + 1, space);
         this.disk = disk;
         this.shard = shard;
     }
@@ -167,21 +198,19 @@ final class EntryIndex {
         return added;
     }
 
-    /** How many entries it has been given. */
-    int size() {
-        return size;
-    }
-
     void add(Held batch) {
         Entries entries = batch.entries();
         added++;
         if (entries.count() > 0) {
             for (int i = 0; i < entries.count(); i++) {
+                int key = keyNumbers.add(SlotTable.words(entries.key(i)));
                 words.growTo(size);
-                words.set(size, 0, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
-                words.set(size, 1, (long) batches.size() << Integer.SIZE | i);
-                byKey.computeIfAbsent(entries.key(i), _ -> new Places()).add(size++);
+                words.set(size, PREFIX, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
+                words.set(size, BATCH_AND_INDEX, (long) batches.size() << Integer.SIZE | i);
+                words.set(size, PREVIOUS, keyNumbers.get(key, LATEST));
+                keyNumbers.set(key, LATEST, ++size);
             }
+            space.count(SOURCE_BYTES);
             batches.add(new Source(batch.id(), new WeakReference<>(batch.body())));
         }
     }
@@ -218,7 +247,18 @@ final class EntryIndex {
     }
 
     private Stream<Places> placesOf(List<VerifyingKey> keys) {
-        return keys.stream().filter(byKey::containsKey).map(byKey::get);
+        return keys.stream().map(this::placesOf).filter(places -> places.count > 0);
+    }
+
+    private Places placesOf(VerifyingKey key) {
+        int number = keyNumbers.find(SlotTable.words(key));
+        Places places = Objects.requireNonNullElseGet(kept.get(key), Places::new);
+        int news = number == SlotTable.ABSENT ? 0 : places.catchUp((int) keyNumbers.get(number, LATEST) - 1);
+        if (places.count >= WORTH_KEEPING) {
+            kept.put(key, places);
+            space.count((long) PLACE_BYTES * news);
+        }
+        return places;
     }
 
     /** A batch that is in neither place has had no vote from here, so no receipt depends on this process's word. */

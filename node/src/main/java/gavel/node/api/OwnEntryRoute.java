@@ -9,6 +9,7 @@ import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.AuctionKeys;
@@ -18,10 +19,10 @@ import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -53,7 +54,7 @@ final class OwnEntryRoute {
 
     private final ReadingThread liveThread;
     private final CheckedAskers askers;
-    private final Map<Digest, EntryIndex> live = new HashMap<>();
+    private final Map<Digest, EntryIndex> live = new ConcurrentHashMap<>();
 
     private final ReadingThread endedThread;
     private final EndedIndexes ended;
@@ -65,7 +66,9 @@ final class OwnEntryRoute {
         this.liveThread = backend.readingThread("api-own-entries-", WAITING_BYTES);
         this.askers = new CheckedAskers((auction, question) -> question.verify(backend.cluster(), auction));
         this.endedThread = backend.readingThread("api-past-entries-", WAITING_BYTES);
-        this.ended = new EndedIndexes(backend);
+        this.ended =
+                new EndedIndexes(self.store(), self.shard(), self.host().heapBytes(), self.heapSpace()::pagesToMove);
+        self.heapSpace().whenForgotten(live::remove);
     }
 
     /** Traders before 4.0.0 asked this, and would judge the entries by rules that no longer hold. */
@@ -162,19 +165,19 @@ final class OwnEntryRoute {
         List<Digest> unsettled =
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
         List<Held> news = backend.validator().heldBatches(asked.auction(), asked.indexed());
+        PagedRows.Overflow space = self.heapSpace().of(asked.auction());
         liveThread.run(request, asked.bytes(), () -> {
             // Indexing serves every account, so it is charged to none.
-            EntryIndex index = liveIndex(asked, unsettled, news);
+            EntryIndex index = liveIndex(asked, unsettled, news, space);
             liveThread.reply(request, granted.account(), () -> answer(granted, index));
         });
     }
 
     /** @param news follows on from {@code asked.indexed()} */
-    private EntryIndex liveIndex(Asked asked, List<Digest> unsettled, List<Held> news) {
+    private EntryIndex liveIndex(Asked asked, List<Digest> unsettled, List<Held> news, PagedRows.Overflow space) {
         live.keySet().retainAll(unsettled);
         EntryIndex index = live.computeIfAbsent(
-                asked.auction(),
-                auction -> new EntryIndex(new LaneStore(self.store(), auction), self.shard(), self.heapSpace()));
+                asked.auction(), auction -> new EntryIndex(new LaneStore(self.store(), auction), self.shard(), space));
         if (index.added() < asked.indexed()) {
             throw new Problem(Problem.Kind.NOT_READY, "the auctions changed while the question waited; ask again");
         }

@@ -55,13 +55,18 @@ public final class Cells {
         }
     }
 
-    private final Slabs slabs = new Slabs();
+    private final Slabs slabs;
 
     /** By the bits above a hash's lowest. A page is in as many places as the bits beyond its depth allow. */
     private Page[] pages = {};
 
     @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
     private long prefetched;
+
+    /** Its pages are counted, but never leave the heap. */
+    public Cells(PagedRows.Overflow counter) {
+        this.slabs = new Slabs(counter);
+    }
 
     /** The number with this hash that passes the test, or {@link #ABSENT}. */
     public int find(int hash, IntPredicate isIt) {

@@ -6,9 +6,12 @@ import java.util.Arrays;
 
 /** Millions of rows of a few longs each, in pages that leave the heap when it is full. For one thread at a time. */
 public final class PagedRows {
-    /** Where pages go when the heap has no room for them. For any thread. */
+    /** Counts what tables take of the heap, and has room for the pages that do not fit. For any thread. */
     public interface Overflow {
         Overflow NONE = new Overflow() {};
+
+        /** So many more bytes of the heap are in use, or fewer. */
+        default void count(long bytes) {}
 
         /** How many pages leave the heap for each that is added. */
         default int pagesToMove() {
@@ -25,7 +28,7 @@ public final class PagedRows {
 
     private final int columns;
     private final Overflow overflow;
-    private final Slabs slabs = new Slabs();
+    private final Slabs slabs;
     private LongBuffer[] pages = {};
     private int pageCount;
 
@@ -35,6 +38,7 @@ public final class PagedRows {
     public PagedRows(int columns, Overflow overflow) {
         this.columns = columns;
         this.overflow = overflow;
+        this.slabs = new Slabs(overflow);
     }
 
     /** Adds rows of zeros until it has this one.  */
@@ -59,12 +63,22 @@ public final class PagedRows {
         return new Digest(page.get(at), page.get(at + 1), page.get(at + 2), page.get(at + 3));
     }
 
+    @SuppressWarnings("ReferenceEquality") // It is the same slab or another.
     private void addPage() {
         pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount + 1);
+        int toMove = overflow.pagesToMove();
+        if (toMove > 0 && firstOnHeap == pageCount) {
+            pages[pageCount++] = overflow.allocate(columns << PAGE_BITS);
+            firstOnHeap++;
+            return;
+        }
         pages[pageCount++] = slabs.take(columns << PAGE_BITS);
-        for (int moved = 0; moved < overflow.pagesToMove() && firstOnHeap < pageCount; moved++) {
+        for (int moved = 0; moved < toMove && firstOnHeap < pageCount; moved++) {
             LongBuffer page = pages[firstOnHeap];
             pages[firstOnHeap++] = overflow.allocate(page.capacity()).put(page);
+            if (firstOnHeap == pageCount || pages[firstOnHeap].array() != page.array()) {
+                slabs.free(page.array());
+            }
         }
     }
 

@@ -13,10 +13,13 @@ public final class Slabs {
 
     private static final int HEADER_BYTES = 64;
 
+    private final PagedRows.Overflow counter;
     private LongBuffer unused = LongBuffer.allocate(0);
     private long takenBytes;
 
-    Slabs() {}
+    Slabs(PagedRows.Overflow counter) {
+        this.counter = counter;
+    }
 
     /** The size of the next slab, after so many bytes of them. They double up to a region, so a small auction takes little. */
     public static int nextBytes(long takenBytes, int leastBytes) {
@@ -29,8 +32,24 @@ public final class Slabs {
             int bytes = nextBytes(takenBytes, words * Long.BYTES);
             unused = LongBuffer.allocate(bytes / Long.BYTES);
             takenBytes += bytes;
+            counter.count(heapBytes(unused.array()));
         }
         int from = unused.position();
         return unused.position(from + words).slice(from, words);
+    }
+
+    /** No page of this slab is in use any more. */
+    @SuppressWarnings("ReferenceEquality") // It is the same slab or another.
+    void free(long[] slab) {
+        counter.count(-heapBytes(slab));
+        if (unused.array() == slab) {
+            unused = LongBuffer.allocate(0);
+        }
+    }
+
+    /** Nothing else goes in a region that one array half fills. */
+    private static long heapBytes(long[] slab) {
+        long bytes = (long) slab.length * Long.BYTES;
+        return bytes < REGION_BYTES / 2 ? bytes : Math.max(bytes, REGION_BYTES);
     }
 }

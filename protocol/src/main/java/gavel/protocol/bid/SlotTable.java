@@ -18,7 +18,7 @@ public final class SlotTable {
     private final int lastColumn;
     private final PagedRows rows;
 
-    private final Cells cells = new Cells();
+    private final Cells cells;
     private int size;
 
     @SuppressWarnings("UnusedVariable") // As in Cells.
@@ -34,6 +34,7 @@ public final class SlotTable {
         this.salt = salt;
         this.lastColumn = SLOT_WORDS + columns - 1;
         this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
+        this.cells = new Cells(overflow);
     }
 
     public int size() {

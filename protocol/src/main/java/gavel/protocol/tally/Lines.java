@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
@@ -23,7 +24,7 @@ final class Lines implements LineRules.Table {
     private final Register register;
 
     /** Each line's last slot. */
-    private final Cells cells = new Cells();
+    private final Cells cells;
 
     /** By slot: the one below it, plus one. */
     private int[] below = {};
@@ -33,8 +34,9 @@ final class Lines implements LineRules.Table {
     /** The slots from which the way down their line is out of order. */
     private final BitSet disordered = new BitSet();
 
-    Lines(Register register) {
+    Lines(Register register, PagedRows.Overflow overflow) {
         this.register = register;
+        this.cells = new Cells(overflow);
     }
 
     /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */

@@ -52,7 +52,7 @@ public final class Register {
     private final Copies copies;
     private final Sets sets;
     private final Scopes scopes;
-    private final Lines lines = new Lines(this);
+    private final Lines lines;
 
     /** By lane and batch number. Only the rules of earlier releases read these, which may be on disk. */
     private final List<List<BatchBody>> entriesByLane = new ArrayList<>();
@@ -81,6 +81,7 @@ public final class Register {
         this.copies = new Copies(slots);
         this.sets = new Sets(this, salt, overflow);
         this.scopes = new Scopes(this, overflow);
+        this.lines = new Lines(this, overflow);
     }
 
     /** Files batches, in any order. One that is filed already is passed over, unless its stamp is now an earlier one. */

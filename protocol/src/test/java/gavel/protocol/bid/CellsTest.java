@@ -12,7 +12,7 @@ class CellsTest {
     @Test
     void numbersThatShareHashesSurviveSplitsAndReplacements() {
         int[] hashes = new SplittableRandom(1).ints(COUNT / 2).toArray();
-        Cells cells = new Cells();
+        Cells cells = new Cells(PagedRows.Overflow.NONE);
         assertThat(cells.find(0, _ -> true)).isEqualTo(Cells.ABSENT);
         for (int number = 0; number < COUNT; number++) {
             cells.add(hashes[number / 2], number);
