@@ -80,6 +80,12 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                 && lacking.getFirst().against().equals(Optional.of(Reason.NO_ROOM))) {
             return new StoppedEmptyBooks(auction).commit().orElseThrow(() -> notSet(lacking));
         }
+        // This commit will never be sent, so the folder need keep no funds for it.
+        var _ = auction.trader.stores.look(() -> {
+            Optional<Word> bid = stored.sealed().stream().filter(word -> !word.isWithdrawal()).findFirst();
+            bid.ifPresent(word -> auction.store.learn(new Fact.Excluded(word.slot)));
+            return bid;
+        });
         throw notSet(lacking);
     }
 

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * An account's deposits in all unsettled auctions, against what it has. An exposure under a credit limit counts as a deposit.
@@ -16,8 +17,9 @@ import java.util.function.Function;
  * the others, so the deposits together must fit the least funds that it has in any of them.
  *
  * @param holdsMore whether bids with unknown amounts add to an exposure
+ * @param books of each unsettled auction
  */
-record Funds(Money funds, BigInteger heldCents, boolean holdsMore) {
+record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<UncommittedBooks> books) {
     /**
      * @param admissions to the unsettled auctions
      * @param wanted the auction that more may be bid in
@@ -40,7 +42,15 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore) {
                 least = Collections.min(List.of(least, admission.funds()));
             }
         }
-        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())), holdsMore);
+        List<UncommittedBooks> books = admissions.stream()
+                .map(admission -> new UncommittedBooks(words.apply(admission.auction())))
+                .toList();
+        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())), holdsMore, books);
+    }
+
+    /** As a new book in this listing finds them, since it ends the earlier ones. */
+    Funds forABookIn(Words listing) {
+        return new Funds(funds, heldCents, holdsMore, books.stream().filter(it -> !it.listing().equals(listing)).toList());
     }
 
     Optional<Money> excess() {
@@ -54,14 +64,18 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore) {
 
     /** Says why the account cannot put down so much more, if it cannot. */
     Optional<String> lack(BigInteger moreCents, boolean underLimit) {
-        BigInteger free = freeCents().max(BigInteger.ZERO);
+        if (moreCents.signum() <= 0) {
+            return Optional.empty();
+        }
+        BigInteger free = books.stream().map(UncommittedBooks::cents).reduce(freeCents(), BigInteger::subtract).max(BigInteger.ZERO);
         return moreCents.compareTo(free) <= 0
                 ? Optional.empty()
-                : Optional.of("%s %s, and the account has %s free"
+                : Optional.of("%s %s, and the account has %s free%s"
                         .formatted(
                                 underLimit ? "the exposure would rise by" : "the deposits come to",
                                 new BigDecimal(moreCents, 2),
-                                new BigDecimal(free, 2)));
+                                new BigDecimal(free, 2),
+ books.stream().filter(it -> it.cents().signum() > 0).map(UncommittedBooks::advice).collect(Collectors.joining())));
     }
 
     private BigInteger freeCents() {

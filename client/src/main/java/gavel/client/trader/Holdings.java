@@ -16,13 +16,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What an account's bids in one listing hold of its funds: their deposits, or under a credit limit the most that they could be
  * charged. The sum is kept as lines change, so a call about one bid costs the same however many there are.
  */
 final class Holdings {
+    /** What one line puts at stake. */
+    record Stake(String lot, Optional<Ask> ask, Money deposit) {}
+
     private final Words listing;
     private final Map<LineId, Long> depositCents = new HashMap<>();
     private final Map<String, Long> exposureCents = new HashMap<>();
@@ -79,6 +84,23 @@ final class Holdings {
                 .orElse(0);
     }
 
+    /** What these lines would hold if they were the only ones, as after a book. */
+    BigInteger centsOf(Stream<Stake> lines) {
+        if (!listing.hasLimit()) {
+            return sum(lines.mapToLong(line -> line.deposit().cents()));
+        }
+        Map<String, List<Optional<Ask>>> byLot =
+                lines.collect(Collectors.groupingBy(Stake::lot, Collectors.mapping(Stake::ask, Collectors.toList())));
+        return sum(byLot.entrySet().parallelStream().mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue())));
+    }
+
+    /** For every line, the words that may prove to be its last, highest first. */
+    Map<LineId, List<Word>> possibleTops() {
+        return listing.lines().lots().stream()
+                .flatMap(lot -> listing.on(lot).keySet().stream().map(line -> new LineId(lot, line)))
+                .collect(Collectors.toMap(id -> id, this::possibleTops));
+    }
+
     /**
      * How much more is held once the drafts count.
      *
@@ -88,8 +110,11 @@ final class Holdings {
         LongStream rises = listing.hasLimit()
                 ? exposureRises(drafts)
                 : drafts.stream().mapToLong(draft -> draft.deposit().cents() - depositCents(draft.id()));
-        return rises.mapToObj(cents -> BigInteger.valueOf(net ? cents : Math.max(0, cents)))
-                .reduce(BigInteger.ZERO, BigInteger::add);
+        return sum(rises.map(cents -> net ? cents : Math.max(0, cents)));
+    }
+
+    private static BigInteger sum(LongStream cents) {
+        return cents.mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     private LongStream exposureRises(Collection<Draft> drafts) {
@@ -97,18 +122,18 @@ final class Holdings {
         drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), lot -> highestAsks(lot, _ -> true))
                 .put(draft.id().line(), draft.amount()));
         return byLot.entrySet().parallelStream()
-                .mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue()) - exposureCents(lot.getKey()));
+                .mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue().values()) - exposureCents(lot.getKey()));
     }
 
     /** Of the bids that are known to stand, or of those that stand if all entries in doubt arrive, whichever is more. */
     private long exposureCents(String lot) {
         return Math.max(
-                exposureCents(lot, highestAsks(lot, Word::isProven)), exposureCents(lot, highestAsks(lot, _ -> true)));
+                exposureCents(lot, highestAsks(lot, Word::isProven).values()), exposureCents(lot, highestAsks(lot, _ -> true).values()));
     }
 
     /** By the tally's own function. */
-    private long exposureCents(String lot, Map<Line, Optional<Ask>> lines) {
-        List<Ask> bids = lines.values().stream().flatMap(Optional::stream).toList();
+    private long exposureCents(String lot, Collection<Optional<Ask>> lines) {
+        List<Ask> bids = lines.stream().flatMap(Optional::stream).toList();
         Asks asks = new Asks(
                 bids.stream().mapToLong(ask -> ask.price().cents()).toArray(),
                 bids.stream().mapToInt(ask -> ask.quantity().orElse(1)).toArray());

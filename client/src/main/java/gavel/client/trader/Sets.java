@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One listing's sets. A member is <i>staged</i>, and on no line, until validators have shown or receipted its commit and every
@@ -36,6 +37,11 @@ final class Sets {
 
     Collection<Word> staged() {
         return staged.values();
+    }
+
+    /** The staged members, set by set. */
+    Stream<List<Word>> uncommitted() {
+        return waiting.values().stream().filter(members -> !members.isEmpty());
     }
 
     Collection<Word> commits() {

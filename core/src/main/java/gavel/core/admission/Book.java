@@ -25,7 +25,10 @@ import java.util.OptionalInt;
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
- * So does the line of a set's member until the set is committed, and that of a conditional change until it is overridden.
+ * So does the line of a conditional change, until that is overridden.
+ *
+ * <p>A set holds nothing until it is committed, so one that was stopped is in nobody's way. Its members and its commit are judged
+ * by what the key would hold with the set in place of its present bids.
  *
  * <p>A sweep or a commit that reaches many lines frees their deposits only as its {@link PendingWalks walk} goes on.
  *
@@ -54,7 +57,7 @@ public final class Book implements DepositCounter {
      * What an entry would do to its line.
      *
      * @param isCopy whether its slot is in the book already. Its kind is then the one that it had when it came
-     * @param addedCents how much more its key would hold
+     * @param addedCents how much more its key would hold. For a part of a set that is once the set counts
      */
     record Effect(Kind kind, boolean isCopy, long addedCents) {}
 
@@ -65,6 +68,9 @@ public final class Book implements DepositCounter {
                     greatest.overrides(other.greatest) ? greatest : other.greatest, Math.max(cents, other.cents));
         }
     }
+
+    /** A commit's own work must be bounded, so the tally alone judges the rest. */
+    private static final int MEMBERS_WEIGHED = 256;
 
     private final SlotIndex slots;
     private final boolean holdsDeposits;
@@ -133,7 +139,7 @@ public final class Book implements DepositCounter {
     /** It changes nothing, so the entry need not have been checked. */
     Effect effect(Digest slot, Entries entries, int index) {
         if (entries.isCommit(index)) {
-            return new Effect(Kind.COMMIT, has(slot), 0);
+            return new Effect(Kind.COMMIT, has(slot), has(slot) ? 0 : addedByItsSet(entries, index));
         }
         Precedence precedence = entries.precedence(index, slot);
         if (has(slot)) {
@@ -144,7 +150,28 @@ public final class Book implements DepositCounter {
         return new Effect(
                 kind(precedence, takesBackABid(line, precedence, cents)),
                 false,
-                rises(line, precedence) ? Math.max(0, cents - heldCents(line)) : 0);
+                entries.isMember(index) ? addedByItsSet(entries, index) : addedTo(line, precedence, cents));
+    }
+
+    private long addedTo(int line, Precedence precedence, long cents) {
+        return rises(line, precedence) ? Math.max(0, cents - heldCents(line)) : 0;
+    }
+
+    /** Only its commit shows that a set is no book, and leaves the key's other lines standing. */
+    private long addedByItsSet(Entries entries, int index) {
+        int key = keys.find(entries.key(index));
+        int set = sets.find(key, entries.revision(index), entries.tag(index));
+        long asABook = sets.cents(set) + liveCents(entries, index) - keys.get(key, Sum.HELD_CENTS);
+        if (!entries.isCommit(index) || entries.scope(index).equals(Scope.SWEEP)) {
+            return Math.max(0, asABook);
+        }
+        long lineByLine = sets.waiting(set)
+                .limit(MEMBERS_WEIGHED)
+                .mapToObj(sets::member)
+                .filter(member -> !withdrawnLots.get(lines.lot(member.line())))
+                .mapToLong(member -> addedTo(member.line(), precedence(asTop(member)), member.deposit()))
+                .reduce(0, (sum, cents) -> Math.min(sum + cents, MAX_HELD_CENTS));
+        return Math.max(asABook, lineByLine);
     }
 
     private static Kind kind(Precedence precedence, boolean takesBackABid) {
@@ -157,7 +184,12 @@ public final class Book implements DepositCounter {
     private boolean takesBackABid(int line, Precedence precedence, long depositCents) {
         return mayShowABid(line)
                 && rises(line, precedence)
-                && (precedence.withdrawal() || depositCents <= heldCents(line));
+                && (precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line)));
+    }
+
+    /** The deposit of the line's greatest waiting entry. */
+    private long waitingCents(int line) {
+        return lines.staged(line) == NONE ? WITHDRAWN : sets.member(lines.staged(line)).deposit();
     }
 
     @Override
@@ -221,13 +253,13 @@ public final class Book implements DepositCounter {
                 tookBackABid.set(number, takesBackABid(line, precedence, depositCents(entries, index)));
             }
             long beforeCents = heldCents(line);
-            long cents = Math.min(
-                    depositCents(entries, index), MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + beforeCents);
+            long cents = Math.min(depositCents(entries, index), mostCents(key, beforeCents));
             Top entry = new Top(precedence.revision(), number, set, precedence.withdrawal() ? WITHDRAWN : cents);
             int doubtedLines = doubts.size();
             if (set != NONE) {
                 if (isNew) {
-                    stage(line, entry);
+                    stage(line, entry, entries.isMember(index));
+                    sets.addCents(set, liveCents(entries, index));
                 }
             } else if (isCertain) {
                 raise(line, entry);
@@ -268,10 +300,10 @@ public final class Book implements DepositCounter {
                 .equals(Optional.of(0L));
     }
 
-    private void stage(int line, Top entry) {
+    private void stage(int line, Top entry, boolean isMember) {
         int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit()));
         if (rises(line, precedence(entry))) {
-            long cents = Math.max(stagedCents(line), entry.deposit());
+            long cents = Math.max(stagedCents(line), isMember ? Math.min(0, entry.deposit()) : entry.deposit());
             if (!isBelowStaged(line, entry)) {
                 lines.setStaged(line, member);
             }
@@ -280,7 +312,8 @@ public final class Book implements DepositCounter {
     }
 
     private void release(int key, StagedSets.Member member) {
-        raiseAndCount(key, member.line(), asTop(member));
+        long cents = Math.min(member.deposit(), mostCents(key, heldCents(member.line())));
+        raiseAndCount(key, member.line(), new Top(sets.revision(member.set()), member.slot(), member.set(), cents));
         keys.add(key, Sum.CHANGES, 1);
     }
 
@@ -343,13 +376,22 @@ public final class Book implements DepositCounter {
         return top.isPresent() ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
     }
 
-    /** The largest deposit that waits on the line, or {@code WITHDRAWN} if no bid does. */
+    /** What a line that holds so much may hold instead, so that its key's sum cannot overflow. */
+    private long mostCents(int key, long lineCents) {
+        return MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + lineCents;
+    }
+
+    /** What the line holds for the bids that wait on it, or {@code WITHDRAWN} if none does. */
     private long stagedCents(int line) {
         return lines.staged(line) == NONE ? WITHDRAWN : sets.heldCents(lines.staged(line));
     }
 
     private Optional<Doubt> doubt(int line) {
         return doubts.isEmpty() ? Optional.empty() : Optional.ofNullable(doubts.get(line));
+    }
+
+    private long liveCents(Entries entries, int index) {
+        return withdrawnLots.get(entries.lot(index)) ? 0 : depositCents(entries, index);
     }
 
     private long depositCents(Entries entries, int index) {

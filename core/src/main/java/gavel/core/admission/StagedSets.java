@@ -20,6 +20,7 @@ final class StagedSets {
     private static final int LATEST = 0;
     private static final int ARRIVED = 1;
     private static final int COMMITTED = 2;
+    private static final int CENTS = 3;
 
     // A member's columns.
     private static final int SET_AND_PREVIOUS = 0;
@@ -32,13 +33,27 @@ final class StagedSets {
     private int count;
 
     StagedSets(long salt, PagedRows.Overflow overflow) {
-        this.sets = new SlotTable(COMMITTED + 1, salt, overflow);
+        this.sets = new SlotTable(CENTS + 1, salt, overflow);
         this.members = new PagedRows(HELD_CENTS + 1, overflow);
     }
 
     /** The set's number, which it gets now if it has none. */
     int set(int key, long revision, long tag) {
         return sets.add(new Digest(revision, tag, key, 0));
+    }
+
+    /** The set's number, or {@link SlotTable#ABSENT}. */
+    int find(int key, long revision, long tag) {
+        return sets.find(new Digest(revision, tag, key, 0));
+    }
+
+    /** The deposits of its members so far. */
+    long cents(int set) {
+        return set == SlotTable.ABSENT ? 0 : sets.get(set, CENTS);
+    }
+
+    void addCents(int set, long cents) {
+        sets.set(set, CENTS, Math.min(cents(set) + cents, DepositCounter.MAX_HELD_CENTS));
     }
 
     long revision(int set) {
@@ -66,7 +81,7 @@ final class StagedSets {
         return new Member(set, (int) (lineAndSlot >>> Integer.SIZE), (int) lineAndSlot, members.get(number, DEPOSIT));
     }
 
-    /** The largest deposit that waits on a line is noted with the line's greatest waiting member. */
+    /** What a line holds for its waiting entries is noted with the line's greatest waiting member. */
     long heldCents(int member) {
         return members.get(member, HELD_CENTS);
     }
@@ -85,8 +100,14 @@ final class StagedSets {
 
     /** The members that still wait, which it then forgets. */
     IntStream takeWaiting(int set) {
-        int latest = (int) sets.get(set, LATEST) - 1;
+        IntStream waiting = waiting(set);
         sets.set(set, LATEST, 0);
+        return waiting;
+    }
+
+    /** The latest comes first. */
+    IntStream waiting(int set) {
+        int latest = set == SlotTable.ABSENT ? -1 : (int) sets.get(set, LATEST) - 1;
         return IntStream.iterate(latest, at -> at >= 0, at -> (int) members.get(at, SET_AND_PREVIOUS) - 1);
     }
 }

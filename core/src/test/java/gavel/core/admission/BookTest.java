@@ -125,7 +125,7 @@ class BookTest {
     }
 
     @Test
-    void aSetHoldsTheLargerDepositOfEachLineUntilItIsWholeInWhateverOrderItComes() {
+    void aSetChangesNothingThatIsHeldUntilItIsWholeInWhateverOrderItComes() {
         Sealer.SealedSet set = setOf(2, 4, 30);
         List<Entries> parts =
                 new ArrayList<>(List.of(set.members().only(0), set.members().only(1), set.commit()));
@@ -135,7 +135,7 @@ class BookTest {
             for (Entries entry : List.of(bidOn(1, 1, 100), bidOn(2, 1, 10), parts.get(0), parts.get(1), parts.get(1))) {
                 fresh.count(slot(entry), entry, 0);
             }
-            assertThat(fresh.heldCents(KEY)).isEqualTo(parts.get(2).depositCents(0) == 30 ? 110 : 130);
+            assertThat(fresh.heldCents(KEY)).isEqualTo(110);
             assertThat(fresh.changeCount(KEY)).isPresent();
             fresh.count(slot(parts.get(2)), parts.get(2), 0);
             assertThat(fresh.heldCents(KEY)).isEqualTo(34);
@@ -144,10 +144,35 @@ class BookTest {
     }
 
     @Test
-    void anAbandonedSetHoldsItsDepositUntilALaterWordOverridesIt() {
-        count(setOf(2, 50).members());
+    void aBookNeedsOnlyWhatItHoldsBeyondTheBidsThatItEnds() {
+        count(bidOn(9, 1, 100));
+        count(setOf(2, 90).members());
+        Sealer.SealedSet next = Batches.SEALER.sealBook(values(3, 60, 60), false, random);
+        List<Long> added = new ArrayList<>();
+        for (Entries part : List.of(next.members().only(0), next.members().only(1), next.commit())) {
+            added.add(book.effect(slot(part), part, 0).addedCents());
+            count(part);
+        }
+        assertThat(added).containsExactly(0L, 20L, 20L);
+        assertThat(book.heldCents(KEY)).isEqualTo(120);
+    }
+
+    @Test
+    void theCommitOfASetThatDoesNotSweepNeedsFundsBesideTheOtherBids() {
+        count(bidOn(9, 1, 100));
+        Sealer.SealedSet set = setOf(2, 60);
+        count(set.members());
+        assertThat(book.effect(slot(set.commit()), set.commit(), 0).addedCents()).isEqualTo(60);
+    }
+
+    @Test
+    void anAbandonedSetHoldsNothingUnlessItsCommitComesAfterAll() {
+        Sealer.SealedSet abandoned = setOf(2, 50);
+        count(abandoned.members());
         count(setOf(4, 20).members());
         count(bidOn(1, 1, 7));
+        assertThat(book.heldCents(KEY)).isEqualTo(7);
+        count(abandoned.commit());
         assertThat(book.heldCents(KEY)).isEqualTo(50);
         count(bidOn(1, 5, 7));
         assertThat(book.heldCents(KEY)).isEqualTo(7);
@@ -193,8 +218,11 @@ class BookTest {
 
     /** On the lines from 1 up. */
     private Sealer.SealedSet setOf(int revision, long... depositCents) {
-        return Batches.SEALER.sealSet(
-                IntStream.range(0, depositCents.length)
+        return Batches.SEALER.sealSet(values(revision, depositCents), random);
+    }
+
+    private static List<Sealer.Value> values(int revision, long... depositCents) {
+        return IntStream.range(0, depositCents.length)
                         .mapToObj(i -> Sealer.Value.bid(
                                 ACCOUNT,
                                 0,
@@ -203,8 +231,7 @@ class BookTest {
                                 Entries.NO_MARK,
                                 Money.ZERO,
                                 new Money(depositCents[i])))
-                        .toList(),
-                random);
+.toList();
     }
 
     @Test
