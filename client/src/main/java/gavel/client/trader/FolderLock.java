@@ -3,18 +3,38 @@ package gavel.client.trader;
 import gavel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
-/** Lets one thread of one process at a time add to a folder's outboxes. */
+/**
+ * Lets one thread of one process at a time add to a folder's outboxes. A paused process keeps its lock, so the holder shows that
+ * it runs by writing a <i>pulse</i> into the file. When that stops the others go on without the lock, as another machine would.
+ */
 final class FolderLock {
+    private static final long PULSE_MS = 100;
+    private static final Duration PAUSED_AFTER = Duration.ofSeconds(2);
+    private static final Duration RETRY = Duration.ofMillis(1);
+
+    private static final ScheduledExecutorService PULSES = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("gavel-folder-lock").daemon().factory());
+
     /** A file lock belongs to the whole process, so all its threads that use a folder must share one of these. */
     private static final Map<Path, FolderLock> BY_FOLDER = new ConcurrentHashMap<>();
 
     private final Path folder;
+    /** The last pulse of a holder that was found paused, so that it is waited for only once. */
+    private OptionalLong paused = OptionalLong.empty();
 
     private FolderLock(Path folder) {
         this.folder = folder;
@@ -31,11 +51,50 @@ final class FolderLock {
 
     synchronized void hold(Runnable work) {
         try (FileChannel file =
-                FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            file.lock();
-            work.run();
+                FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            if (!take(file)) {
+                work.run();
+                return;
+            }
+            pulse(file);
+            Future<?> pulsing = PULSES.scheduleWithFixedDelay(() -> pulse(file), PULSE_MS, PULSE_MS, TimeUnit.MILLISECONDS);
+            try {
+                work.run();
+            } finally {
+                pulsing.cancel(false);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** It polls, because the kernel takes two processes whose threads wait for each other's folders for a deadlock. */
+    private boolean take(FileChannel file) throws IOException {
+        OptionalLong last = OptionalLong.empty();
+        long lastNs = System.nanoTime();
+        while (file.tryLock() == null) {
+            ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES);
+            file.read(bytes, 0);
+            OptionalLong pulse = OptionalLong.of(bytes.getLong(0));
+            long nowNs = System.nanoTime();
+            if (!pulse.equals(last)) {
+                last = pulse;
+                lastNs = nowNs;
+            }
+            if (pulse.equals(paused) || nowNs - lastNs > PAUSED_AFTER.toNanos()) {
+                paused = pulse;
+                return false;
+            }
+            LockSupport.parkNanos(RETRY.toNanos());
+        }
+        return true;
+    }
+
+    private static void pulse(FileChannel file) {
+        try {
+            file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, System.nanoTime()), 0);
+        } catch (IOException _) {
+            // The work has ended, or the disk takes nothing, which the outbox then reports.
         }
     }
 }

@@ -159,7 +159,11 @@ final class Journal {
             } catch (IOException e) {
                 if (alone) {
                     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                        file.setLength(before);
+                        // Another process may have written while this one was paused.
+                        byte[] tail = read(file, before, file.length());
+                        if (Arrays.equals(tail, Arrays.copyOf(frame, tail.length))) {
+                            file.setLength(before);
+                        }
                     }
                 }
                 throw e;
