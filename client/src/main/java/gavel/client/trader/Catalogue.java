@@ -80,6 +80,21 @@ final class Catalogue {
                 .orElseGet(() -> auction(id));
     }
 
+    /** The settled listings, and the cancelled ones whose places they took. */
+    Set<Digest> over() {
+        Set<Digest> over = new HashSet<>();
+        Set<String> settledLater = new HashSet<>();
+        for (AuctionInfo listing : all().reversed()) {
+            if (listing.stage() == Stage.SETTLED) {
+                settledLater.add(listing.name());
+            }
+            if (settledLater.contains(listing.name())) {
+                over.add(listing.id());
+            }
+        }
+        return over;
+    }
+
     /** A stage never goes back, and no withdrawn lot returns, though validators that lag may say so. */
     synchronized void hear(AuctionInfo news) {
         auctions.merge(news.id(), news, (old, _) -> PROGRESS.compare(old, news) < 0 ? news : old);

@@ -7,9 +7,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -19,7 +18,7 @@ import java.util.function.Supplier;
 final class Stores {
     private final AccountFolder folder;
     private final int shard;
-    private final Map<Digest, Store> stores = new ConcurrentHashMap<>();
+    private final PerListing<Store> stores = new PerListing<>(Store::new);
     private long looks;
 
     Stores(AccountFolder folder, int shard) {
@@ -28,7 +27,15 @@ final class Stores {
     }
 
     Store of(Digest auction) {
-        return stores.computeIfAbsent(auction, Store::new);
+        return stores.of(auction);
+    }
+
+    /** Lets these listings leave memory. Their files give them back. */
+    void letGo(Set<Digest> listings) {
+        stores.all().stream().filter(store -> listings.contains(store.auction)).forEach(store -> {
+            var _ = store.cache.flush();
+        });
+        stores.letGo(listings);
     }
 
     /** Runs {@code work} alone, on all that any process has stored. Words may be touched only inside it. */
@@ -39,7 +46,7 @@ final class Stores {
 
     /** Writes what has been learnt, and says what could not be. */
     List<String> flush() {
-        return stores.values().stream()
+        return stores.all().stream()
                 .flatMap(store -> store.cache.flush().stream())
                 .map(problem -> problem + ": what validators said will be asked for again")
                 .toList();

@@ -13,10 +13,8 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.LotResult;
 import gavel.wire.Digest;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,7 +33,7 @@ public final class Trader {
 
     private final AccountFolder folder;
     private final Supplier<Moment> given;
-    private final Map<Digest, OwnAuction> auctions = new ConcurrentHashMap<>();
+    private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));
 
     public Trader(Client client, AccountFolder folder) {
         this(client, folder, Moment::now);
@@ -104,6 +102,9 @@ public final class Trader {
     private List<AuctionInfo> auctions(Reader reader) {
         List<AuctionInfo> listed = Futures.await(reader.auctions());
         catalogue.hear(listed);
+        Set<Digest> over = catalogue.over();
+        auctions.letGo(over);
+        stores.letGo(over);
         return listed;
     }
 
@@ -114,8 +115,9 @@ public final class Trader {
 
     /** The known auctions where {@link Bids#resend} has something to do. It asks nothing. */
     public List<AuctionInfo> unfinished() {
+        Set<Digest> over = catalogue.over();
         return knownAuctions().stream()
-                .filter(auction -> auction.stage() != Stage.SETTLED && new Bids(auction(auction.id())).hasUnfinished())
+                .filter(auction -> !over.contains(auction.id()) && new Bids(auction(auction.id())).hasUnfinished())
                 .toList();
     }
 
@@ -163,7 +165,7 @@ public final class Trader {
 
     /** Of one that the catalogue has heard of. */
     OwnAuction auction(Digest id) {
-        return auctions.computeIfAbsent(id, _ -> new OwnAuction(this, id));
+        return auctions.of(id);
     }
 
     Sender sender(Digest auction) {
