@@ -135,6 +135,7 @@ public final class Admission {
     private void take(Entries entries, Sender sender, ClientRequest request, boolean hadTheirTurn) {
         boolean swamped = queue.isSwamped() && self.host().monotonicNs() - unswampedNs > Timer.RECEIPT_WAIT.ns();
         Optional<Obstacle> obstacle = obstacle();
+        boolean knowsAccounts = knowsAccounts();
         long arrivedNs = self.host().monotonicNs() - sender.waitedNs();
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
@@ -147,6 +148,7 @@ public final class Admission {
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
                         .flatMap(Obstacle::of)
                         .or(() -> obstacle)
+                        .or(() -> knowsAccounts || entry.isWithdrawal(0) || entry.isCommit(0) ? Optional.empty() : Obstacle.of(Reason.NOT_READY))
                         .or(() -> swamped && !entry.isWithdrawal(0)
                                 ? Obstacle.busy(Busy.UNSHARED_HEADS)
                                 : Optional.empty())
@@ -159,6 +161,11 @@ public final class Admission {
             }
         }
         advance();
+    }
+
+    /** Just after a start, every account would seem to have its whole allowance, funds and room. */
+    private boolean knowsAccounts() {
+        return inheritance.isFiledIn(lookups.filed());
     }
 
     private Suspects.Source sourceOf(long connection, Entries entry) {
@@ -240,7 +247,7 @@ public final class Admission {
             }
         });
         passOnWhatIsLeftBehind();
-        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped());
+        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped() || !knowsAccounts());
         return proposal.map(Proposer.Proposal::batch);
     }
 

@@ -108,13 +108,13 @@ public final class Allotment {
     }
 
     /** Charges for an entry of this validator's lane in an earlier boot. */
-    void chargeAgain(Entries batch, int index) {
+    void chargeAgain(Entries batch, int index, Digest slot) {
         VerifyingKey key = batch.key(index);
         int account = bidders.get().number(key);
         if (account >= 0 && !stopped) {
-            // The bid that a withdrawal took back may be in a lane that has yet to be counted.
+            // A withdrawal that is filed before its bid passes for a guard, and so uses up nothing that is kept.
             Book.Kind kind = batch.isWithdrawal(index)
-                    ? kindForRoom(Book.Kind.WITHDRAWAL, batch.isMember(index))
+                    ? kindForRoom(book.get().effect(slot, batch, index).kind(), batch.isMember(index))
                     : Book.Kind.BID;
             int forAccount = kind == Book.Kind.WITHDRAWAL ? Integer.MAX_VALUE : keptFor(account, key, kind);
             lease.take(new Room.Need(key, kind, forAccount, backed(account), index == 0, false), supply(0));

@@ -128,7 +128,7 @@ public final class Bookkeeper {
             LaneId lane = checked.batch().header().lane();
             if (lane.owner() == self.validator() && lane.boot() < self.boots().of(self.validator())) {
                 checked.wellSigned().stream()
-                        .forEach(i -> allotment.chargeAgain(checked.batch().entries(), i));
+                        .forEach(i -> allotment.chargeAgain(checked.batch().entries(), i, checked.slot(i)));
             }
         }
         walker.wake();

@@ -3,6 +3,7 @@ package gavel.core.repair;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
+import gavel.core.lane.FirmLanes;
 import gavel.core.lane.Lane;
 import gavel.core.lane.Replica;
 import gavel.core.lane.ShardLimits;
@@ -56,6 +57,8 @@ public final class Inheritance {
 
     /** The claims that it had no room for. */
     private final Map<LaneId, Stamps<Claim>> unkept = new TreeMap<>();
+
+    private boolean isFiled;
 
     public Inheritance(Self self, Replica replica, Repair repair) {
         this.self = self;
@@ -125,8 +128,16 @@ public final class Inheritance {
                 .allMatch(lane -> lane.held() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.goal()));
     }
 
+    /** Whether the firm ones among them have been filed, so that the book knows what each account had before this start. */
+    public boolean isFiledIn(FirmLanes filed) {
+        isFiled = isFiled
+                || replica.lanes().stream()
+                        .allMatch(lane -> filed.firm(lane.id()).size() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight()));
+        return isFiled;
+    }
+
     /**
-     * The same for the inherited votes in flight, whose certificates liars may be holding back. A liar can give honest
+     * Whether it holds the inherited votes in flight, whose certificates liars may be holding back. A liar can give honest
      * peers more claims than one process has room for, and so keep this false until the cut: no progress may
      * depend on it.
      */

@@ -125,6 +125,17 @@ class ChangesTest {
     }
 
     @Test
+    void aRestartRenewsNeitherAnAllowanceNorFundsAndHoldsUpNoWithdrawal() {
+        allow(large, 2);
+        assertThat(send(large, all(bidOn(1, 1, Batches.FUNDS), bidOn(2, 1, 0)))).containsOnly("receipt");
+        Bench bench = large.restarted();
+        assertThat(send(bench, all(bidOn(3, 1, 1), withdrawal(2, 2)))).containsExactly("not_ready", "receipt");
+        assertThat(send(bench, bidOn(3, 1, 1))).containsExactly("too_many_bids");
+        allow(bench, 3);
+        assertThat(send(bench, all(bidOn(3, 1, 1), bidOn(3, 1, 0)))).containsExactly("insufficient_funds", "receipt");
+    }
+
+    @Test
     void everyRowOfAFilePastTheAllowanceIsRefusedAndTheNextFileCostsNoCheck() {
         allow(large, 0);
         assertThat(send(large, bids(ACCOUNT, 500))).hasSize(500).containsOnly("too_many_bids");

@@ -36,6 +36,17 @@ class WayOutTest {
     }
 
     @Test
+    void soDoWithdrawalsOfEmptyLinesAfterARestart() {
+        send(BIDS, line -> bidOn(line, 1, 0));
+        assertThat(send(2 * BIDS, line -> withdrawal(BIDS + line, 1))).containsOnly("receipt");
+        bench = bench.restarted();
+        bench.run(500);
+        ChangesTest.useUpTheRoom(bench);
+        assertThat(send(BIDS / Batches.CLUSTER.quorum(), line -> withdrawal(line, 9)))
+                .containsOnly("receipt");
+    }
+
+    @Test
     void anEmptyBookFitsWhenNoOtherEntryDoesAndCanBeCommittedAfterAnyNumberOfTries() {
         send(BIDS, line -> bidOn(line, 1, line == BIDS ? 1 : 0));
         ChangesTest.useUpTheRoom(bench);
