@@ -22,19 +22,24 @@ class PastDaysTest {
             throws Exception {
         try (Venue venue = new Venue(folder);
                 Client client = venue.newClient()) {
-            Player player = new Player(venue, "hydro", 500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+            Player player = new Player(
+                    venue, "hydro", 500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
             player.run(player.home, "bid place north 50");
             player.closeAll();
             Trader trader = new Trader(client, AccountFolder.open(player.home));
             // A listed bid has its word's own slot, which lives as long as the word.
-            WeakReference<Digest> slot = new WeakReference<>(
-                    trader.bids(player.auction()).refresh(Progress.NONE).getFirst().slot());
+            WeakReference<Digest> slot = new WeakReference<>(trader.bids(player.auction())
+                    .refresh(Progress.NONE)
+                    .getFirst()
+                    .slot());
             for (int round = 0; round < 20 && !slot.refersTo(null); round++) {
                 trader.auctions();
                 System.gc();
             }
             assertThat(slot.get()).isNull();
-            assertThat(trader.bids(player.auction()).stored()).extracting(OwnBid::state).containsExactly(OwnBid.State.REVEALED);
+            assertThat(trader.bids(player.auction()).stored())
+                    .extracting(OwnBid::state)
+                    .containsExactly(OwnBid.State.REVEALED);
         }
     }
 }

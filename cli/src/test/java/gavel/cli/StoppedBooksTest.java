@@ -47,7 +47,9 @@ class StoppedBooksTest {
                 }
                 assertThat(player.deliver(arrived % 2)).as(player::story).isEqualTo(arrived % 2);
                 player.awaitCounted();
-                assertThat(set(venue, player, player.home, "north,20\nnorth,30").exit()).as(player::story).isZero();
+                assertThat(set(venue, player, player.home, "north,20\nnorth,30").exit())
+                        .as(player::story)
+                        .isZero();
                 player.deliver(Integer.MAX_VALUE);
             }
             for (Player player : players) {
@@ -68,7 +70,9 @@ class StoppedBooksTest {
 
             set(venue, player, player.home, "north,50");
             set(venue, player, player.home, "north,50\nsouth,60", Fault.HELD);
-            assertThat(player.run(player.home, elsewhere).exit()).as(player::story).isZero();
+            assertThat(player.run(player.home, elsewhere).exit())
+                    .as(player::story)
+                    .isZero();
             player.deliver(Integer.MAX_VALUE);
             assertThat(player.charged()).as(player::story).containsExactly("north 50", "west 10");
         }

@@ -82,7 +82,9 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         }
         // This commit will never be sent, so the folder need keep no funds for it.
         var _ = auction.trader.stores.look(() -> {
-            Optional<Word> bid = stored.sealed().stream().filter(word -> !word.isWithdrawal()).findFirst();
+            Optional<Word> bid = stored.sealed().stream()
+                    .filter(word -> !word.isWithdrawal())
+                    .findFirst();
             bid.ifPresent(word -> auction.store.learn(new Fact.Excluded(word.slot)));
             return bid;
         });

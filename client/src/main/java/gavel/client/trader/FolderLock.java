@@ -50,14 +50,15 @@ final class FolderLock {
     }
 
     synchronized void hold(Runnable work) {
-        try (FileChannel file =
-                FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        try (FileChannel file = FileChannel.open(
+                folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             if (!take(file)) {
                 work.run();
                 return;
             }
             pulse(file);
-            Future<?> pulsing = PULSES.scheduleWithFixedDelay(() -> pulse(file), PULSE_MS, PULSE_MS, TimeUnit.MILLISECONDS);
+            Future<?> pulsing =
+                    PULSES.scheduleWithFixedDelay(() -> pulse(file), PULSE_MS, PULSE_MS, TimeUnit.MILLISECONDS);
             try {
                 work.run();
             } finally {

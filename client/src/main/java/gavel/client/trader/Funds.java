@@ -50,7 +50,11 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
 
     /** As a new book in this listing finds them, since it ends the earlier ones. */
     Funds forABookIn(Words listing) {
-        return new Funds(funds, heldCents, holdsMore, books.stream().filter(it -> !it.listing().equals(listing)).toList());
+        return new Funds(
+                funds,
+                heldCents,
+                holdsMore,
+                books.stream().filter(it -> !it.listing().equals(listing)).toList());
     }
 
     Optional<Money> excess() {
@@ -67,7 +71,10 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
         if (moreCents.signum() <= 0) {
             return Optional.empty();
         }
-        BigInteger free = books.stream().map(UncommittedBooks::cents).reduce(freeCents(), BigInteger::subtract).max(BigInteger.ZERO);
+        BigInteger free = books.stream()
+                .map(UncommittedBooks::cents)
+                .reduce(freeCents(), BigInteger::subtract)
+                .max(BigInteger.ZERO);
         return moreCents.compareTo(free) <= 0
                 ? Optional.empty()
                 : Optional.of("%s %s, and the account has %s free%s"
@@ -75,7 +82,10 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
                                 underLimit ? "the exposure would rise by" : "the deposits come to",
                                 new BigDecimal(moreCents, 2),
                                 new BigDecimal(free, 2),
- books.stream().filter(it -> it.cents().signum() > 0).map(UncommittedBooks::advice).collect(Collectors.joining())));
+                                books.stream()
+                                        .filter(it -> it.cents().signum() > 0)
+                                        .map(UncommittedBooks::advice)
+                                        .collect(Collectors.joining())));
     }
 
     private BigInteger freeCents() {

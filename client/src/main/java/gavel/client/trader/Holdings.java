@@ -128,7 +128,8 @@ final class Holdings {
     /** Of the bids that are known to stand, or of those that stand if all entries in doubt arrive, whichever is more. */
     private long exposureCents(String lot) {
         return Math.max(
-                exposureCents(lot, highestAsks(lot, Word::isProven).values()), exposureCents(lot, highestAsks(lot, _ -> true).values()));
+                exposureCents(lot, highestAsks(lot, Word::isProven).values()),
+                exposureCents(lot, highestAsks(lot, _ -> true).values()));
     }
 
     /** By the tally's own function. */

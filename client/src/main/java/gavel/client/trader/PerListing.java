@@ -25,14 +25,18 @@ final class PerListing<V> {
 
     synchronized V of(Digest listing) {
         return kept.computeIfAbsent(listing, _ -> {
-            V value = Optional.ofNullable(inUse.get(listing)).map(WeakReference::get).orElseGet(() -> make.apply(listing));
+            V value = Optional.ofNullable(inUse.get(listing))
+                    .flatMap(weak -> Optional.ofNullable(weak.get()))
+                    .orElseGet(() -> make.apply(listing));
             inUse.put(listing, new WeakReference<>(value));
             return value;
         });
     }
 
     synchronized List<V> all() {
-        return inUse.values().stream().flatMap(value -> Stream.ofNullable(value.get())).toList();
+        return inUse.values().stream()
+                .flatMap(value -> Stream.ofNullable(value.get()))
+                .toList();
     }
 
     synchronized void letGo(Set<Digest> listings) {

@@ -39,9 +39,10 @@ final class Sets {
         return staged.values();
     }
 
-    /** The staged members, set by set. */
+    /** The staged members, set by set, but for the sets that their sender has given up. */
     Stream<List<Word>> uncommitted() {
-        return waiting.values().stream().filter(members -> !members.isEmpty());
+        return waiting.values().stream()
+                .filter(members -> !members.isEmpty() && members.stream().noneMatch(Word::hasFailed));
     }
 
     Collection<Word> commits() {

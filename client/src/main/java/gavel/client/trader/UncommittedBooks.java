@@ -18,35 +18,38 @@ record UncommittedBooks(Words listing) {
     BigInteger cents() {
         return listing.sets()
                 .uncommitted()
-                .filter(this::mayCount)
-                .map(members -> centsIfCommitted(members).subtract(listing.holdings().cents()))
+                .filter(members -> !isSwept(members.getFirst(), listing.lines().books().stream()))
+                .map(members ->
+                        centsIfCommitted(members).subtract(listing.holdings().cents()))
                 .reduce(BigInteger.ZERO, BigInteger::max);
     }
 
     String advice() {
         return ". Another %s is kept for a book in %s that is not known to be committed: set a book there to free it"
-                .formatted(Funds.capped(cents()), listing.terms().orElseThrow().listing().name());
-    }
-
-    private boolean mayCount(List<Word> members) {
-        return !isSwept(members.getFirst(), listing.lines().books().stream())
-                && members.stream().noneMatch(Word::hasFailed);
+                .formatted(
+                        Funds.capped(cents()),
+                        listing.terms().orElseThrow().listing().name());
     }
 
     private BigInteger centsIfCommitted(List<Word> members) {
         Precedence date = members.getFirst().precedence.date();
         Map<LineId, Word> tops = new HashMap<>();
         members.stream()
-                .filter(member -> !member.isVoided() && !isSwept(member, listing.lines().sweeps(member.id.lot())))
+                .filter(member ->
+                        !member.isVoided() && !isSwept(member, listing.lines().sweeps(member.id.lot())))
                 .forEach(member -> tops.put(member.id, member));
-        listing.holdings().possibleTops().forEach((line, words) -> words.reversed().stream()
-                .filter(word -> word.precedence.date().overrides(date) && (word.isProven() || !word.isWithdrawal()))
-                .forEach(later -> tops.put(line, later)));
+        listing.holdings()
+                .possibleTops()
+                .forEach((line, words) -> words.reversed().stream()
+                        .filter(word ->
+                                word.precedence.date().overrides(date) && (word.isProven() || !word.isWithdrawal()))
+                        .forEach(later -> tops.put(line, later)));
         return listing.holdings()
                 .centsOf(tops.values().stream().map(word -> new Stake(word.id.lot(), word.amount, word.deposit)));
     }
 
     private static boolean isSwept(Word member, Stream<Word> sweeps) {
-        return sweeps.anyMatch(sweep -> sweep.isProven() && !sweep.isVoided() && sweep.precedence.overrides(member.precedence));
+        return sweeps.anyMatch(
+                sweep -> sweep.isProven() && !sweep.isVoided() && sweep.precedence.overrides(member.precedence));
     }
 }

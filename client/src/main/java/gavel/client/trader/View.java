@@ -183,7 +183,10 @@ final class View {
     /** By lot and line, the highest {@link Sets staged} member that would override what stands if its commit arrived. */
     Map<String, Map<Line, Word>> staged() {
         if (staged == null) {
-            staged = present().sets().staged().stream()
+            staged = present()
+                    .sets()
+                    .uncommitted()
+                    .flatMap(List::stream)
                     .filter(word -> isOpen()
                             && !isVoid(word)
                             && Stream.concat(

@@ -26,21 +26,27 @@ class FolderLockTest {
 
     @Test
     void oneThatWorksForLongerThanThatTakesToNoticeIsWaitedFor() {
-        beside("works", () -> lock(home, "a").hold(() -> assertThat(home.resolve("done")).exists()));
+        beside(
+                "works",
+                () -> lock(home, "a")
+                        .hold(() -> assertThat(home.resolve("done")).exists()));
     }
 
     @Test
     void twoThatEachWaitForTheOthersFolderAreNoDeadlock() {
-        lock(home, "b").hold(() -> beside("waits", () -> {
- // The kernel fails whichever of the two begins to wait last.
- LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
- lock(home, "a").hold(() -> {}); }));
+        lock(home, "b")
+                .hold(() -> beside("waits", () -> {
+                    // The kernel fails whichever of the two begins to wait last.
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+                    lock(home, "a").hold(() -> {});
+                }));
     }
 
     private void beside(String role, Runnable work) {
         try {
             Process other = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
                             "-cp",
                             System.getProperty("java.class.path"),
                             Other.class.getName(),
@@ -49,7 +55,8 @@ class FolderLockTest {
                     .start();
             try {
                 assertThat(other.inputReader().readLine()).isEqualTo("holding");
-                assertThat(CompletableFuture.runAsync(work, Thread::startVirtualThread)).succeedsWithin(1, TimeUnit.MINUTES);
+                assertThat(CompletableFuture.runAsync(work, Thread::startVirtualThread))
+                        .succeedsWithin(1, TimeUnit.MINUTES);
             } finally {
                 other.destroyForcibly();
             }

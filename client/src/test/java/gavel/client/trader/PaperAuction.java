@@ -282,7 +282,11 @@ final class PaperAuction {
                     view.present().terms().orElseThrow(),
                     new KeySecrets(key, id),
                     Optional.empty(),
-                    new Funds(funds, view.present().holdings().cents(), false, List.of(new UncommittedBooks(view.present()))),
+                    new Funds(
+                            funds,
+                            view.present().holdings().cents(),
+                            false,
+                            List.of(new UncommittedBooks(view.present()))),
                     new Timing(
                             new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
                             moment(timeNs),

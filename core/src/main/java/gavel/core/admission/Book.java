@@ -189,7 +189,9 @@ public final class Book implements DepositCounter {
 
     /** The deposit of the line's greatest waiting entry. */
     private long waitingCents(int line) {
-        return lines.staged(line) == NONE ? WITHDRAWN : sets.member(lines.staged(line)).deposit();
+        return lines.staged(line) == NONE
+                ? WITHDRAWN
+                : sets.member(lines.staged(line)).deposit();
     }
 
     @Override

@@ -132,7 +132,8 @@ public final class Inheritance {
     public boolean isFiledIn(FirmLanes filed) {
         isFiled = isFiled
                 || replica.lanes().stream()
-                        .allMatch(lane -> filed.firm(lane.id()).size() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight()));
+                        .allMatch(lane -> filed.firm(lane.id()).size()
+                                >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight()));
         return isFiled;
     }
 

@@ -162,7 +162,8 @@ class BookTest {
         count(bidOn(9, 1, 100));
         Sealer.SealedSet set = setOf(2, 60);
         count(set.members());
-        assertThat(book.effect(slot(set.commit()), set.commit(), 0).addedCents()).isEqualTo(60);
+        assertThat(book.effect(slot(set.commit()), set.commit(), 0).addedCents())
+                .isEqualTo(60);
     }
 
     @Test
@@ -223,15 +224,15 @@ class BookTest {
 
     private static List<Sealer.Value> values(int revision, long... depositCents) {
         return IntStream.range(0, depositCents.length)
-                        .mapToObj(i -> Sealer.Value.bid(
-                                ACCOUNT,
-                                0,
-                                Line.numbered(i + 1),
-                                new Revision(bidOn(1, revision, 0).revision(0)),
-                                Entries.NO_MARK,
-                                Money.ZERO,
-                                new Money(depositCents[i])))
-.toList();
+                .mapToObj(i -> Sealer.Value.bid(
+                        ACCOUNT,
+                        0,
+                        Line.numbered(i + 1),
+                        new Revision(bidOn(1, revision, 0).revision(0)),
+                        Entries.NO_MARK,
+                        Money.ZERO,
+                        new Money(depositCents[i])))
+                .toList();
     }
 
     @Test
