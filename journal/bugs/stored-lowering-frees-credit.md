@@ -6,6 +6,9 @@
 
 **Cause.** `Holdings.exposureRises` adds new bids to the lines' last words, whether or not those have receipts.
 
-**Fix.** None yet.
+**Fix.** A lot's exposure is now the worst over every entry that may prove to be its line's last, new ones included. Taking the greater of the confirmed and the hoped-for curve would still have missed
+a raise that arrives beside a lowering that does not.
 
-**Test.** `UnmeantBidsTest.aLoweringWithNoReceiptFreesNoCreditForAFurtherStep`, which is expected to fail.
+**Cost.** A file that lowers one step to pay for raising another on the same lot needs funds for both, as it did across lots. A book does not.
+
+**Test.** `UnmeantBidsTest.aLoweringWithNoReceiptFreesNoCreditForAFurtherStep`.

@@ -6,6 +6,9 @@
 
 **Cause.** `Journal` writes a frame, syncs it, and cuts it off again if that fails. Other processes read without the folder's lock, and never forget a word.
 
-**Fix.** None yet.
+**Fix.** When the outbox no longer has what was last read from it, `Stores` forgets those words, unless validators are known to hold them. Words are picked for sending only under the folder's lock,
+so by then their writer has synced them or cut them off.
 
-**Test.** `UnmeantBidsTest.aRunningProgramSendsNothingThatAFailedSyncTookOutOfTheOutbox`, which is expected to fail.
+**Cost.** None. A list may show such an entry as unconfirmed while its sync is under way.
+
+**Test.** `UnmeantBidsTest.aRunningProgramSendsNothingThatAFailedSyncTookOutOfTheOutbox`.

@@ -52,7 +52,6 @@ class UnmeantBidsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the rise in exposure counts on unconfirmed changes", withExceptions = AssertionError.class)
     void aLoweringWithNoReceiptFreesNoCreditForAFurtherStep() {
         give(home, "bid set " + curve("DE,90,100,base"));
         venue.weather.with(Weather.Fault.HELD, () -> give(home, "bid replace base 90 --quantity 10"));
@@ -75,7 +74,6 @@ class UnmeantBidsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a word that was read is never forgotten", withExceptions = AssertionError.class)
     void aRunningProgramSendsNothingThatAFailedSyncTookOutOfTheOutbox() throws IOException {
         give(home, "bid set " + curve("DE,20,10,base"));
         Path writer = Market.copy(home);

@@ -8,6 +8,7 @@ import gavel.protocol.market.CreditLimit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,8 +89,8 @@ final class Holdings {
         if (!listing.hasLimit()) {
             return sum(lines.mapToLong(line -> line.deposit().cents()));
         }
-        Map<String, List<Optional<Ask>>> byLot =
-                lines.collect(Collectors.groupingBy(Stake::lot, Collectors.mapping(Stake::ask, Collectors.toList())));
+        Map<String, List<Ask>> byLot = lines.collect(Collectors.groupingBy(
+                Stake::lot, Collectors.flatMapping(line -> line.ask().stream(), Collectors.toList())));
         return sum(byLot.entrySet().parallelStream().mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue())));
     }
 
@@ -108,7 +108,7 @@ final class Holdings {
      */
     BigInteger rise(Collection<Draft> drafts, boolean net) {
         LongStream rises = listing.hasLimit()
-                ? exposureRises(drafts)
+                ? exposureRises(drafts, net)
                 : drafts.stream().mapToLong(draft -> draft.deposit().cents() - depositCents(draft.id()));
         return sum(rises.map(cents -> net ? cents : Math.max(0, cents)));
     }
@@ -117,24 +117,43 @@ final class Holdings {
         return cents.mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
-    private LongStream exposureRises(Collection<Draft> drafts) {
-        Map<String, Map<Line, Optional<Ask>>> byLot = new HashMap<>();
-        drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), lot -> highestAsks(lot, _ -> true))
-                .put(draft.id().line(), draft.amount()));
+    private LongStream exposureRises(Collection<Draft> drafts, boolean allArrive) {
+        Map<String, Map<Line, List<Ask>>> byLot = new HashMap<>();
+        drafts.forEach(draft -> byLot.computeIfAbsent(draft.id().lot(), this::possibleAsks)
+                .merge(
+                        draft.id().line(),
+                        draft.amount().stream().toList(),
+                        (before, after) -> allArrive
+                                ? after
+                                : Stream.concat(before.stream(), after.stream()).toList()));
         return byLot.entrySet().parallelStream()
-                .mapToLong(lot -> exposureCents(lot.getKey(), lot.getValue().values()) - exposureCents(lot.getKey()));
+                .mapToLong(lot -> worstExposureCents(lot.getKey(), lot.getValue()) - exposureCents(lot.getKey()));
     }
 
-    /** Of the bids that are known to stand, or of those that stand if all entries in doubt arrive, whichever is more. */
     private long exposureCents(String lot) {
-        return Math.max(
-                exposureCents(lot, highestAsks(lot, Word::isProven).values()),
-                exposureCents(lot, highestAsks(lot, _ -> true).values()));
+        return worstExposureCents(lot, possibleAsks(lot));
+    }
+
+    /** Whichever of its asks stands on each line. At each price a line counts with the most that any of them asks for there. */
+    private long worstExposureCents(String lot, Map<Line, List<Ask>> lines) {
+        List<Ask> steps = new ArrayList<>();
+        for (List<Ask> line : lines.values()) {
+            int most = 0;
+            for (Ask ask : line.stream()
+                    .sorted(Comparator.comparing(Ask::price).reversed())
+                    .toList()) {
+                int more = ask.quantity().orElse(1) - most;
+                if (more > 0) {
+                    steps.add(new Ask(ask.price(), Optional.of(more)));
+                    most += more;
+                }
+            }
+        }
+        return exposureCents(lot, steps);
     }
 
     /** By the tally's own function. */
-    private long exposureCents(String lot, Collection<Optional<Ask>> lines) {
-        List<Ask> bids = lines.stream().flatMap(Optional::stream).toList();
+    private long exposureCents(String lot, List<Ask> bids) {
         Asks asks = new Asks(
                 bids.stream().mapToLong(ask -> ask.price().cents()).toArray(),
                 bids.stream().mapToInt(ask -> ask.quantity().orElse(1)).toArray());
@@ -148,8 +167,12 @@ final class Holdings {
     }
 
     private List<Word> possibleTops(LineId id) {
+        return possibleTops(listing.on(id.lot()).getOrDefault(id.line(), List.of()));
+    }
+
+    private static List<Word> possibleTops(List<Word> line) {
         List<Word> tops = new ArrayList<>(1);
-        for (Word word : listing.on(id.lot()).getOrDefault(id.line(), List.of())) {
+        for (Word word : line) {
             if (!word.isVoided() && !word.hasFailed()) {
                 tops.add(word);
                 if (word.isProven() && !(word.scope() instanceof Scope.Conditional)) {
@@ -160,14 +183,14 @@ final class Holdings {
         return tops;
     }
 
-    /** What each of the lot's lines asks for, by the highest of these words that can count. */
-    private Map<Line, Optional<Ask>> highestAsks(String lot, Predicate<Word> these) {
-        Map<Line, Optional<Ask>> asks = new HashMap<>();
+    private Map<Line, List<Ask>> possibleAsks(String lot) {
+        Map<Line, List<Ask>> asks = new HashMap<>();
         listing.on(lot)
-                .forEach((line, words) -> words.stream()
-                        .filter(word -> !word.isVoided() && !word.hasFailed() && these.test(word))
-                        .findFirst()
-                        .ifPresent(word -> asks.put(line, word.amount)));
+                .forEach((line, words) -> asks.put(
+                        line,
+                        possibleTops(words).stream()
+                                .flatMap(word -> word.amount.stream())
+                                .toList()));
         return asks;
     }
 

@@ -84,16 +84,22 @@ final class Journal {
     }
 
     /** What others have written since the last call. Of a file that has been replaced it gives everything. */
-    synchronized List<Fact> unread() {
+    List<Fact> unread() {
+        return unread(() -> {});
+    }
+
+    /** @param onReplaced is run if the file no longer has what was last read from it */
+    synchronized List<Fact> unread(Runnable onReplaced) {
         File attributes = path.toFile();
         State now = new State(attributes.length(), attributes.lastModified());
-        if (now.length() == 0 || now.equals(lastRead)) {
+        if (now.equals(lastRead) || !attributes.isFile()) {
             return List.of();
         }
         lastRead = now;
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
             long length = file.length();
             if (!has(file, position())) {
+                onReplaced.run();
                 end = 0;
                 checksum = new byte[0];
             }

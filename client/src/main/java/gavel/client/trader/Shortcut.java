@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -52,6 +53,10 @@ final class Shortcut {
         if (!(fact instanceof Fact.Past)) {
             recent.add(fact);
         }
+    }
+
+    void forget(Set<Fact> facts) {
+        recent.removeIf(facts::contains);
     }
 
     boolean mayHaveLeftOut(Wish wish) {

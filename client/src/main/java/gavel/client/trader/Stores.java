@@ -6,9 +6,11 @@ import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -63,6 +65,9 @@ final class Stores {
         private final List<Word> unwritten = new ArrayList<>();
         private Optional<String> oldDamage = Optional.empty();
         private long caughtUp = -1;
+        /** What was last read from the outbox. Its writer may not have synced it yet, and takes it out again if that fails. */
+        private List<Fact> perhapsUnsynced = List.of();
+
         private Optional<Unsealed> unsealed = Optional.empty();
 
         private Store(Digest auction) {
@@ -81,9 +86,17 @@ final class Stores {
                 shortcut.take().forEach(this::apply);
             }
             if (caughtUp != looks) {
-                outbox.unread().forEach(this::apply);
+                AtomicBoolean isCut = new AtomicBoolean();
+                List<Fact> stored = outbox.unread(() -> isCut.set(true));
+                stored.forEach(this::apply);
                 cache.unread().forEach(this::apply);
                 caughtUp = looks;
+                if (isCut.get()) {
+                    forgetUnsynced(stored);
+                }
+                if (isCut.get() || !stored.isEmpty()) {
+                    perhapsUnsynced = stored;
+                }
             }
             return words;
         }
@@ -150,6 +163,25 @@ final class Stores {
         private void apply(Fact fact) {
             words.apply(fact);
             shortcut.note(fact);
+        }
+
+        /** Words are picked for sending only in a {@link #write}, and so after their writer has synced or cut them. */
+        private void forgetUnsynced(List<Fact> wholeOutbox) {
+            Set<Fact> lost = new HashSet<>(perhapsUnsynced);
+            wholeOutbox.forEach(lost::remove);
+            recall();
+            shortcut.forget(lost);
+            for (Fact fact : lost) {
+                if (fact instanceof Fact.Sealed sealed) {
+                    Digest slot = sealed.entry().slot(auction, shard, 0);
+                    words.in(slot)
+                            .or(() -> words.sets().in(slot))
+                            .filter(word -> !word.isShared())
+                            .ifPresent(words::remove);
+                }
+            }
+            // Should validators have one after all, the next read must find it.
+            words.recalled();
         }
 
         private void transact(Runnable work) {
