@@ -1,0 +1,69 @@
+package gavel.oracle;
+
+import gavel.oracle.history.Fault;
+import gavel.oracle.history.Step;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a generated history may have, beyond one machine that places, replaces, withdraws and lists bids with no fault. */
+enum Feature {
+    /** The lot that is sold by the megawatt. */
+    CURVES,
+    /** New bids with prices that were given before. */
+    REPEATS,
+    REFERENCES,
+    /** Files of several rows, and {@code --further}. */
+    SEVERAL,
+    LINES,
+    SLOTS,
+    BOOKS,
+    DEPOSITS,
+    TWO_MACHINES,
+    BACKUPS(Step.Event.BACKUP),
+    POSTPONEMENTS(Step.Event.POSTPONE),
+    /** Steps between a cancellation and the next listing. */
+    CANCELLATIONS(Step.Event.CANCEL),
+    NARROW_RANGES(Step.Event.NARROW),
+    DROPPED_LOTS(Step.Event.DROP_NORTH),
+    BARS(Step.Event.REVOKE, Step.Event.SUSPEND),
+    /** A machine that cannot tell the time. */
+    RESTARTS(Step.Event.RESTART, Step.Event.SET_CLOCK),
+    /** One that can tell it wrongly. */
+    DRIFT(Step.Event.SLEW, Step.Event.NEXT_DAY),
+    OUTAGES(Fault.OUTAGE),
+    FAILED_READS(Fault.UNREAD, Fault.LATE_READ),
+    LATE_ENTRIES(Fault.HELD, Fault.HELD_COMMIT, Step.Event.ARRIVE),
+    LOST_RECEIPTS(Fault.LOST_RECEIPT),
+    SLOW_LINKS(Fault.SLOW_ANSWERS, Fault.SLOW_QUESTIONS),
+    STALLS(Fault.STALLED),
+    SLEEP(Fault.ASLEEP);
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of makes it so.
+    private final List<Enum<?>> brings;
+
+    Feature(Enum<?>... brings) {
+        this.brings = List.of(brings);
+    }
+
+    static <T> List<T> brought(Set<Feature> features, Class<T> type) {
+        return features.stream()
+                .sorted()
+                .flatMap(feature -> feature.brings.stream())
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    /** From their names, as in "books two_machines", or from "all". */
+    static Set<Feature> parse(String names) {
+        return names.equals("all")
+                ? EnumSet.allOf(Feature.class)
+                : Stream.of(names.toUpperCase(Locale.ROOT).split("[ ,]+"))
+                        .map(Feature::valueOf)
+                        .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,75 @@
+package gavel.oracle;
+
+import static gavel.oracle.Transcript.check;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Wrong payments that the manual admits to. Its model allows them, so each says what the trader meant. */
+class FormerLimitsTest {
+    @Test
+    @ExpectedToFail(value = "a machine that has restarted cannot date it", withExceptions = AssertionError.class)
+    void aChangeFromAnOutageAfterARestartBeatsAnEarlierOne() {
+        check("""
+                main> place north 30
+                other> replace north 90
+                restart
+                main outage> replace north 20
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a machine whose clock was set cannot date it", withExceptions = AssertionError.class)
+    void aChangeFromAnOutageAfterTheClockWasSetBeatsAnEarlierOne() {
+        check("""
+                main> place north 30
+                other> replace north 90
+                set_clock
+                main outage> replace north 20
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no read shows the further bid, so nothing ends its line",
+            withExceptions = AssertionError.class)
+    void aLateFurtherBidIsNotChargedOnceAllThatShowedIsWithdrawn() {
+        check("""
+                main> place north 30
+                main held> add north 90
+                other> withdraw north #1
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the two take different lines", withExceptions = AssertionError.class)
+    void theSameWordsAsASoleAndAFurtherBidStandOnce() {
+        check("""
+                main held> place north 90
+                other> add north 90
+                arrive
+                stands north 90
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "validators take nothing between a cancellation and the next listing",
+            withExceptions = AssertionError.class)
+    void anotherMachineDoesNotPlaceABidThatWasWithdrawnBetweenListings() {
+        check("""
+                main> place north 90
+                cancel
+                main> withdraw north
+                postpone
+                other> again
+                stands nothing
+                """);
+    }
+}

@@ -1,0 +1,42 @@
+package gavel.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeded histories of each kind. A kind that still fails is marked, and each of its failures has a transcript of its own. */
+class GeneratedHistoriesTest {
+    private static final int HISTORIES = 60;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "references two_machines backups postponements",
+                "references two_machines lost_receipts",
+            })
+    void theTraderPaysWhatItMeant(String features) {
+        check(Oracle.MONEY, features);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"references two_machines postponements outages"})
+    void amountsDoNotShow(String features) {
+        check(Oracle.SECRECY, features);
+    }
+
+    @Test
+    @ExpectedToFail(value = "see WrongBidTest and OrderOfInstructionsTest", withExceptions = AssertionError.class)
+    void theTraderPaysWhatItMeantWhateverHappens() {
+        check(Oracle.MONEY, "all");
+    }
+
+    private static void check(Oracle oracle, String features) {
+        assertThat(oracle.search(Feature.parse(features), LongStream.rangeClosed(1, HISTORIES))
+                        .findFirst())
+                .isEmpty();
+    }
+}

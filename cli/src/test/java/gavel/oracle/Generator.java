@@ -1,0 +1,216 @@
+package gavel.oracle;
+
+import gavel.oracle.history.Ask;
+import gavel.oracle.history.Fault;
+import gavel.oracle.history.Row;
+import gavel.oracle.history.Shown;
+import gavel.oracle.history.Step;
+import gavel.oracle.history.Step.Command;
+import gavel.oracle.history.Step.Event;
+import gavel.oracle.history.Step.Machine;
+import gavel.oracle.history.Step.Verb;
+import gavel.oracle.history.Step.Via;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Makes up one short history. It has few prices and names, so that they collide, and only some of the features that it may have. */
+final class Generator {
+    private static final List<Integer> PRICES = List.of(20, 30, 40, 50);
+    private static final List<Integer> DEPOSITS = List.of(45, 2_500, 6_000);
+    private static final Map<String, List<String>> REFERENCES =
+            Map.of(Row.WHOLE, List.of("a", "b"), Row.DIVISIBLE, List.of("base", "peak"));
+
+    /** Every history ends so: what is on its way arrives, and each folder has its chance to resend and to tell. */
+    private static final List<Step> ENDING = Stream.of(
+                    "main java> list",
+                    "other java> list",
+                    "arrive",
+                    "main> resend",
+                    "other> resend",
+                    "main> list",
+                    "other java> list",
+                    "close",
+                    "main java> list")
+            .map(Step::parse)
+            .toList();
+
+    private final SplittableRandom random;
+    private final Set<Feature> features;
+    private final List<String> lots;
+    private final List<Step> steps = new ArrayList<>();
+    private final List<List<Row>> files = new ArrayList<>();
+    private final List<Row> stated = new ArrayList<>();
+    private boolean needsListing;
+    private boolean wasPostponed;
+
+    private Generator(Set<Feature> allowed, long seed) {
+        random = new SplittableRandom(seed);
+        features = allowed.stream()
+                .sorted()
+                .filter(_ -> chance(allowed.size() > 12 ? 45 : 75))
+                .collect(Collectors.toSet());
+        lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), Row.LOTS)) : List.of(Row.WHOLE);
+    }
+
+    static List<Step> history(Set<Feature> allowed, long seed) {
+        Generator generator = new Generator(allowed, seed);
+        for (int left = generator.random.nextInt(4, 11);
+                left > 0 || generator.waiting().isPresent();
+                left--) {
+            generator.steps.add(generator.next());
+        }
+        return Stream.concat(generator.steps.stream(), ENDING.stream()).toList();
+    }
+
+    private Step next() {
+        List<Event> events = Feature.brought(features, Event.class);
+        if (waiting().isPresent()) {
+            return command(waiting().orElseThrow() == Machine.MAIN ? Machine.OTHER : Machine.MAIN, Fault.NONE);
+        }
+        if (needsListing && chance(50)) {
+            return event(Event.POSTPONE);
+        }
+        if (!events.isEmpty() && !steps.isEmpty() && chance(needsListing ? 40 : 22)) {
+            return event(pick(events));
+        }
+        List<Fault> faults = Feature.brought(features, Fault.class);
+        return command(
+                has(Feature.TWO_MACHINES, 45) ? Machine.OTHER : Machine.MAIN,
+                !faults.isEmpty() && !steps.isEmpty() && chance(35) ? pick(faults) : Fault.NONE);
+    }
+
+    /** The machine whose last command overlaps the next step. */
+    private Optional<Machine> waiting() {
+        return !steps.isEmpty()
+                        && steps.getLast() instanceof Command last
+                        && last.fault().overlapsNext()
+                ? Optional.of(last.machine())
+                : Optional.empty();
+    }
+
+    private Event event(Event event) {
+        boolean lists = event == Event.POSTPONE || event == Event.NARROW;
+        wasPostponed |= lists;
+        needsListing = !lists
+                && (needsListing || event == Event.CANCEL || event == Event.SUSPEND || event == Event.DROP_NORTH);
+        return event;
+    }
+
+    private Command command(Machine machine, Fault fault) {
+        Verb verb = verb();
+        List<Row> rows = switch (verb) {
+            case PLACE, ADD, SET ->
+                !files.isEmpty() && mayRepeat(verb) && chance(30) ? again(pick(files)) : newFile(verb);
+            case REPLACE, WITHDRAW -> List.of(name(verb));
+            case AGAIN, RESEND, LIST -> List.of();
+        };
+        rows.stream().filter(row -> row.ask().isPresent()).forEach(stated::add);
+        return new Command(machine, pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA)), fault, verb, rows);
+    }
+
+    private Verb verb() {
+        if (has(Feature.BOOKS, 28)) {
+            return Verb.SET;
+        }
+        if (wasPostponed && chance(25)) {
+            return Verb.AGAIN;
+        }
+        if (stated.isEmpty() || chance(33)) {
+            return has(Feature.SEVERAL, 25) ? Verb.ADD : Verb.PLACE;
+        }
+        return chance(15) ? pick(List.of(Verb.LIST, Verb.RESEND)) : chance(55) ? Verb.REPLACE : Verb.WITHDRAW;
+    }
+
+    /** No two rows of a lot have the same price, reference or line. */
+    private List<Row> newFile(Verb verb) {
+        List<Row> rows = new ArrayList<>();
+        int count = verb == Verb.SET && chance(12) ? 0 : has(Feature.SEVERAL, 45) ? random.nextInt(2, 4) : 1;
+        for (int i = 0; i < count; i++) {
+            String lot = pick(lots);
+            Row row = new Row(
+                    lot,
+                    ask(lot, mayRepeat(verb) ? 0 : steps.size()),
+                    has(Feature.REFERENCES, 65) ? pick(REFERENCES.get(lot)) : "",
+                    0,
+                    deposit(),
+                    Ask.NONE);
+            List<Row> beside =
+                    rows.stream().filter(other -> other.lot().equals(lot)).toList();
+            if (beside.size() < Shown.HIGHEST_LINE
+                    && beside.stream()
+                            .noneMatch(other -> other.ask().equals(row.ask())
+                                    || (!row.reference().isEmpty()
+                                            && other.reference().equals(row.reference())))) {
+                rows.add(row);
+            }
+        }
+        List<Row> file = has(Feature.LINES, 45) ? numbered(rows) : List.copyOf(rows);
+        if (!file.isEmpty()) {
+            files.add(file);
+        }
+        return file;
+    }
+
+    private List<Row> again(List<Row> file) {
+        return has(Feature.LINES, 30) ? numbered(file) : file;
+    }
+
+    private List<Row> numbered(List<Row> rows) {
+        Map<String, Integer> last = new HashMap<>();
+        int first = chance(65) ? 1 : 2;
+        return rows.stream()
+                .map(row -> new Row(
+                        row.lot(),
+                        row.ask(),
+                        row.reference(),
+                        last.merge(row.lot(), first, (line, _) -> line % 2 + 1),
+                        row.deposit(),
+                        Ask.NONE))
+                .toList();
+    }
+
+    private Row name(Verb verb) {
+        Row bid = chance(50) ? stated.getLast() : pick(stated);
+        Ask ask = verb == Verb.REPLACE ? ask(bid.lot(), 0) : Ask.NONE;
+        int deposit = verb == Verb.REPLACE ? deposit() : 0;
+        if (has(Feature.SLOTS, 35)) {
+            return new Row(bid.lot(), ask, "", 0, deposit, bid.ask());
+        }
+        if (has(Feature.LINES, 35)) {
+            return new Row(bid.lot(), ask, "", bid.line() > 0 ? bid.line() : random.nextInt(1, 3), deposit, Ask.NONE);
+        }
+        return new Row(bid.lot(), ask, chance(75) ? bid.reference() : "", 0, deposit, Ask.NONE);
+    }
+
+    private boolean mayRepeat(Verb verb) {
+        return verb == Verb.SET || features.contains(Feature.REPEATS);
+    }
+
+    private Ask ask(String lot, int odd) {
+        int price = pick(PRICES) + odd;
+        return new Ask(price, lot.equals(Row.WHOLE) ? 0 : price + 40);
+    }
+
+    private int deposit() {
+        return has(Feature.DEPOSITS, 35) ? pick(DEPOSITS) : 0;
+    }
+
+    private boolean has(Feature feature, int percent) {
+        return features.contains(feature) && chance(percent);
+    }
+
+    private boolean chance(int percent) {
+        return random.nextInt(100) < percent;
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,96 @@
+package gavel.oracle;
+
+import gavel.oracle.history.Answer;
+import gavel.oracle.history.Ask;
+import gavel.oracle.history.Played;
+import gavel.oracle.history.Row;
+import gavel.oracle.history.Step;
+import gavel.oracle.model.Breach;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A history with other amounts, of which validators and the exchange must see just the same. */
+final class Twin {
+    private Twin() {}
+
+    /** The order of the prices is turned round. Only a new bid's row keeps its equals, so that a repeat stays one. */
+    static List<Step> of(List<Step> history) {
+        Map<String, Ask> latest = new HashMap<>();
+        List<Step> twin = new ArrayList<>();
+        for (Step step : history) {
+            if (step instanceof Step.Command command) {
+                List<Row> rows = new ArrayList<>();
+                for (Row row : command.rows()) {
+                    Ask slotOf = latest.getOrDefault(row.lot() + row.slotOf(), row.slotOf());
+                    Ask other = new Ask(
+                            74 - row.ask().price() - twin.size(),
+                            row.ask().megawatts() == 0 ? 0 : 150 - row.ask().megawatts());
+                    rows.add(row.asking(
+                            row.ask().isPresent()
+                                    ? latest.merge(
+                                            row.lot() + row.ask(),
+                                            other,
+                                            (old, _) -> command.verb().places() ? old : other)
+                                    : Ask.NONE,
+                            slotOf));
+                }
+                twin.add(command.with(rows));
+            } else {
+                twin.add(step);
+            }
+        }
+        return twin;
+    }
+
+    /** Compares the two up to the first of promise 2's exceptions: a command that stops whole, or a repeat, in only one of them. */
+    static Optional<Breach> compare(List<Played> one, List<Played> other) {
+        for (int i = 0; i < one.size() && !isExcepted(one, other, i); i++) {
+            if (!one.get(i).traffic().equals(other.get(i).traffic())) {
+                return Optional.of(new Breach(
+                        Breach.Rule.AMOUNTS_DO_NOT_SHOW,
+                        i + 1,
+                        "validators see%n  %s%nand with the amounts of %s they see%n  %s"
+                                .formatted(
+                                        String.join("\n  ", one.get(i).traffic()),
+                                        other.stream()
+                                                .limit(i + 1L)
+                                                .map(Played::step)
+                                                .toList(),
+                                        String.join("\n  ", other.get(i).traffic()))));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isExcepted(List<Played> one, List<Played> other, int step) {
+        boolean sharesTraffic = one.get(step).step() instanceof Step.Command command
+                && command.fault().overlapsNext();
+        return stopped(one.get(step)) != stopped(other.get(step))
+                || !repeats(one, step).equals(repeats(other, step))
+                || (sharesTraffic && isExcepted(one, other, step + 1));
+    }
+
+    private static boolean stopped(Played played) {
+        return played.answer().verdict() == Answer.Verdict.NOTHING_SENT && !played.sent();
+    }
+
+    /** For each new bid of a step and each row before it, whether they have the same amount. */
+    private static List<Boolean> repeats(List<Played> history, int step) {
+        List<Row> earlier = history.subList(0, step).stream()
+                .flatMap(played ->
+                        played.step() instanceof Step.Command command ? command.rows().stream() : Stream.empty())
+                .toList();
+        return history.get(step).step() instanceof Step.Command command
+                        && command.verb().places()
+                ? command.rows().stream()
+                        .flatMap(row -> earlier.stream()
+                                .map(it ->
+                                        it.lot().equals(row.lot()) && it.ask().equals(row.ask())))
+                        .toList()
+                : List.of();
+    }
+}

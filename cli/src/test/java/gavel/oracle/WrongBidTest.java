@@ -1,0 +1,241 @@
+package gavel.oracle;
+
+import static gavel.oracle.Transcript.check;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An instruction reaches the bid that the trader named and no other, and doubles none. */
+class WrongBidTest {
+    @Test
+    @ExpectedToFail(value = "a numbered row looks only at its own line", withExceptions = AssertionError.class)
+    void aCurveThatIsSentAgainWithNumbersStandsOnce() {
+        check("""
+                main> place DE 30x70 base, DE 20x50 peak
+                main> place DE 30x70 base #1, DE 20x50 peak #2
+                stands DE 30x70, DE 20x50
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a numbered row looks only at its own line", withExceptions = AssertionError.class)
+    void aNumberedRowDoesNotDoubleAReference() {
+        check("""
+                main> place north 40 a
+                main> place north 20 a #2
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a typed step needs no --further", withExceptions = AssertionError.class)
+    void aSecondBidDoesNotJoinACurveUnasked() {
+        check("""
+                main> place DE 50x70
+                main> place DE 30x70
+                stands DE 50x70
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a withdrawn lot is taken for a bar", withExceptions = AssertionError.class)
+    void aLotThatIsListedAgainRevivesNoWithdrawnBid() {
+        check("""
+                main> place north 40
+                main> withdraw north
+                drop_north
+                postpone
+                main> place north 40
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a withdrawal by reference ends only the line that it saw",
+            withExceptions = AssertionError.class)
+    void aDelayedBookDoesNotUndoALaterWithdrawal() {
+        check("""
+                other java> list
+                main> place DE 30x70 base
+                main> add DE 20x50 peak
+                other java stalled> set DE 35x70 base, DE 28x50 peak
+                main> withdraw DE peak
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a withdrawal by reference ends only the line that it saw",
+            withExceptions = AssertionError.class)
+    void aDelayedFileDoesNotUndoALaterWithdrawal() {
+        check("""
+                main> list
+                other> place north 50 a
+                main stalled> place north 30 b #1, north 40 a #2
+                other> withdraw north a
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the tally does not know that two lines have one reference",
+            withExceptions = AssertionError.class)
+    void aLateFurtherBidDoesNotStandBesideItsCorrection() {
+        check("""
+                main held> add north 90 a
+                other> place north 50 a
+                arrive
+                stands north 50
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the tally does not know that two lines have one reference",
+            withExceptions = AssertionError.class)
+    void aLateFurtherBidDoesNotOutliveTheWithdrawalOfItsReference() {
+        check("""
+                main held> add north 90 a
+                other> place north 50 a
+                other> withdraw north a
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "any book's sole bid is taken for the one that was changed",
+            withExceptions = AssertionError.class)
+    void aPriceFromAnOutageDoesNotLandOnAnotherBid() {
+        check("""
+                main> place north 30
+                other> set north 20 #2
+                main outage> replace north @30 90
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a withdrawal by reference follows a bid to another line",
+            withExceptions = AssertionError.class)
+    void aWithdrawalBySlotFromAnOutageFollowsItsBid() {
+        check("""
+                main> place north 90 a
+                other> set north 80 a #2
+                main outage> withdraw north @90
+                main> resend
+                main> list
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "all bids without a reference on one line count as one",
+            withExceptions = AssertionError.class)
+    void anOldSlotDoesNotNameTheStepThatABookPutOnItsLine() {
+        check("""
+                main> set DE 30x70
+                main> set DE 50x90, DE 40x80
+                main> withdraw DE @30x70
+                stands DE 50x90, DE 40x80
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a withdrawal ends its line, whatever bid is there", withExceptions = AssertionError.class)
+    void aWithdrawalDoesNotEndAnotherBidOfALateBook() {
+        check("""
+                main> place north 30 a
+                main held_commit> set north 50 b #1, north 40 #2
+                other> withdraw north a
+                arrive
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the withdrawal goes to the stored line, and the rest of the file is not sent",
+            withExceptions = AssertionError.class)
+    void aWithdrawalEndsTheStandingBidThoughAStoredFileMovesIt() {
+        check("""
+                main> place north 30 b
+                main outage> place north 35 a #1, north 45 b #2
+                main> withdraw north b
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a bar that reaches no listing is not seen", withExceptions = AssertionError.class)
+    void aSuspensionBetweenListingsVoidsWaitingBids() {
+        check("""
+                main> place north 90
+                cancel
+                suspend
+                postpone
+                main> again
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a bar that reaches no listing is not seen", withExceptions = AssertionError.class)
+    void aRevocationBetweenListingsLetsEveryRowBePlaced() {
+        check("""
+                main> place north 30
+                other> withdraw north
+                cancel
+                revoke
+                postpone
+                main file> place north 30
+                stands north 30
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an undated withdrawal is dropped if its own line shows nothing to end",
+            withExceptions = AssertionError.class)
+    void aLotsWithdrawalWithNoReadEndsABidThatItsFolderNeverSaw() {
+        check("""
+                other> add north 40
+                main unread> withdraw north
+                main> resend
+                main> list
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a stored withdrawal is not listed while its lot shows no bid",
+            withExceptions = AssertionError.class)
+    void aListDoesNotHideAnUnsentWithdrawalThatALateBidNeeds() {
+        check("""
+                other> place north 20
+                main> withdraw north
+                main outage> place north 90
+                other outage> withdraw north
+                other> list
+                main> resend
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it is passed over for a stored bid that has taken the line",
+            withExceptions = AssertionError.class)
+    void aWithdrawalWithNoReadEndsANewBidWithItsReference() {
+        check("""
+                main> place north 50 a
+                main> withdraw north
+                main outage> place north 30
+                other> place north 90 a
+                main unread> withdraw north a
+                main> resend
+                main> list
+                """);
+    }
+}

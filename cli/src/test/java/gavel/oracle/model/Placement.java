@@ -1,0 +1,116 @@
+package gavel.oracle.model;
+
+import gavel.oracle.history.Row;
+import gavel.oracle.history.Step;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What the manual's "Sending twice, and several bids on a lot" allows a new bid's row to do. */
+record Placement(Given given, Row row) {
+    /** Whether nothing excuses a refusal. */
+    boolean isClear(Lot lot) {
+        List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
+        if (!same.isEmpty()) {
+            return row.line() == 0 || same.stream().allMatch(bid -> bid.line() == row.line());
+        }
+        return lot.past().stream().noneMatch(bid -> bid.hasWordsOf(row))
+                && lot.such(bid -> !row.reference().isEmpty()
+                                && bid.reference().equals(row.reference())
+                                && !isOnItsLine(bid))
+                        .isEmpty()
+                && lot.such(this::needsConsent).isEmpty();
+    }
+
+    Stream<Lot> outcomes(Lot lot) {
+        List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
+        List<Bid> past = lot.past().stream().filter(bid -> bid.hasWordsOf(row)).toList();
+        // A program that numbers its lines may give two of them one price, or go back to a price.
+        boolean mayBeNew = row.line() > 0
+                ? same.stream().allMatch(bid -> bid.is(Bid.Trait.NUMBERED) && !isOnItsLine(bid))
+                : same.stream().allMatch(this::mayDouble)
+                        && (!same.isEmpty() || past.stream().allMatch(given::mayMiss));
+        boolean mayBePassedOver = past.stream().anyMatch(bid -> !given.isConfirmed() || given.mayMiss(bid));
+        return Stream.of(
+                        same.stream().flatMap(bid -> repeat(lot, bid)),
+                        placeNew(lot).filter(_ -> mayBeNew),
+                        Stream.of(lot).filter(_ -> mayBePassedOver),
+                        giveWay(lot))
+                .flatMap(Function.identity());
+    }
+
+    /** {@code --allow unread} accepts a repeat until there is a read. A bid that has come to these words unseen is another bid. */
+    private boolean mayDouble(Bid same) {
+        return (given.isBlind() && !given.isConfirmed()) || (same.is(Bid.Trait.REPRICED) && given.mayMiss(same));
+    }
+
+    /** In an outage, "a new bid gives way to whatever another machine had put on its line". */
+    private Stream<Lot> giveWay(Lot lot) {
+        return given.bidsOf(row, row.reference())
+                .filter(_ -> given.isBlind() && !given.isConfirmed() && given.followsOtherMachine())
+                .map(bid -> lot.plus(bid).minus(bid, true));
+    }
+
+    /** The bid stays one bid. It moves only to a line that the trader chose, or if the first copy could not be seen. */
+    private Stream<Lot> repeat(Lot lot, Bid bid) {
+        Lot rest = new Lot(lot.minus(bid, true).bids(), lot.ended(), lot.past(), lot.lost());
+        Bid again = given.repriced(bid, row)
+                .with(Bid.Trait.UNSEEN, given.unseen() && (bid.is(Bid.Trait.UNSEEN) || bid.is(Bid.Trait.WAITING)));
+        return Stream.concat(
+                Stream.of(rest.plus(again)),
+                row.line() > 0 || given.mayMiss(bid)
+                        ? given.bidsOf(row, bid.reference()).flatMap(moved -> put(rest, moved.continuing(bid)))
+                        : Stream.empty());
+    }
+
+    private Stream<Lot> placeNew(Lot lot) {
+        List<Bid> beneath = lot.such(bid -> isOnItsLine(bid) && row.reference().isEmpty());
+        Stream<Bid> keepingReference = beneath.stream()
+                .flatMap(old -> given.bidsOf(row, old.reference()).map(bid -> bid.continuing(old)));
+        Stream<Bid> plain =
+                given.bidsOf(row, row.reference()).filter(_ -> beneath.stream().allMatch(given::mayMiss));
+        boolean sole = given.command().verb() == Step.Verb.PLACE
+                && row.line() == 0
+                && given.command().on(row.lot()).size() == 1;
+        return Stream.concat(keepingReference, plain).flatMap(bid -> put(lot, bid.with(Bid.Trait.SOLE, sole)));
+    }
+
+    private Stream<Lot> put(Lot lot, Bid bid) {
+        Predicate<Bid> displaced = other -> other.sharesLine(bid) || other.sharesReference(bid);
+        boolean allowed = lot.bids().stream()
+                .allMatch(other -> displaced.test(other) ? mayDisplace(bid, other) : mayJoin(lot, bid, other));
+        Stream<Bid> corrections = lot.such(displaced).stream()
+                .filter(old -> old.reference().equals(bid.reference()))
+                .map(bid::continuing);
+        return Stream.concat(Stream.of(bid), corrections)
+                .filter(_ -> allowed)
+                .map(lot.end(displaced, given.unseen())::plus);
+    }
+
+    private boolean mayDisplace(Bid bid, Bid other) {
+        boolean corrects = given.command().verb() == Step.Verb.PLACE || bid.sharesReference(other);
+        return row.line() > 0 || (corrects && (given.mayMiss(other) || other.is(Bid.Trait.WAITING)));
+    }
+
+    /** A file may list the other bid by words that it once had. */
+    private boolean mayJoin(Lot lot, Bid bid, Bid other) {
+        return !needsConsent(other)
+                || (given.command().on(row.lot()).size() > 1
+                        && lot.past().stream().anyMatch(this::isListed))
+                || (given.mayMiss(other) && !(bid.is(Bid.Trait.SOLE) && other.is(Bid.Trait.SOLE)));
+    }
+
+    /** "To have both, give --further, or a file that lists both." */
+    private boolean needsConsent(Bid other) {
+        return given.command().verb() == Step.Verb.PLACE && row.line() == 0 && !isListed(other);
+    }
+
+    private boolean isListed(Bid bid) {
+        return given.command().on(row.lot()).stream().anyMatch(bid::hasWordsOf);
+    }
+
+    private boolean isOnItsLine(Bid bid) {
+        return row.line() > 0 && bid.line() == row.line();
+    }
+}

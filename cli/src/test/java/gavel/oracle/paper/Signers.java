@@ -1,0 +1,49 @@
+package gavel.oracle.paper;
+
+import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.quorum.Vote;
+import gavel.wire.Digest;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The keys of three validators, of which two are a quorum. */
+final class Signers {
+    private static final int SIZE = 3;
+    private static final int QUORUM = 2;
+
+    final Cluster cluster;
+    final SigningKey exchange;
+    private final List<SigningKey> keys;
+
+    Signers() {
+        SplittableRandom random = new SplittableRandom(1);
+        exchange = SigningKey.generate(random);
+        keys = Stream.generate(() -> SigningKey.generate(random)).limit(SIZE).toList();
+        List<Roster.Member> members = IntStream.range(0, SIZE)
+                .mapToObj(i -> new Roster.Member(
+                        "v" + i,
+                        keys.get(i).verifyingKey(),
+                        new Digest(i, 0, 0, 0),
+                        List.of(new Roster.Endpoint("v" + i + ".invalid", 1, 2))))
+                .toList();
+        Roster roster = new Roster("paper", 1, QUORUM, 1, exchange.verifyingKey(), members);
+        cluster = new Cluster(
+                roster,
+                Ceremony.runInMemory(roster.id(), QUORUM, keys, random)
+                        .getFirst()
+                        .key());
+    }
+
+    Certificate certify(Digest statement) {
+        return Certificate.of(IntStream.rangeClosed(1, QUORUM)
+                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(SIZE), keys.get(v - 1)))
+                .toList());
+    }
+}

@@ -1,0 +1,52 @@
+package gavel.oracle.play;
+
+import gavel.crypto.sign.SigningKey;
+import gavel.oracle.history.Answer;
+import gavel.oracle.history.Shown;
+import gavel.oracle.history.Step;
+import gavel.protocol.Cluster;
+import gavel.protocol.ledger.Instruction;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The validators and the two machines on which one history is played. */
+public interface Ground {
+    /** How a command ended. See {@link Played#sent}. */
+    record Ending(Answer answer, boolean sent) {}
+
+    Cluster cluster();
+
+    /** By the validators' clocks. */
+    long nowNs();
+
+    /** Does work that is no trader's command. */
+    <T> T call(Supplier<T> work);
+
+    /** Inside a {@link #call}, has the exchange give an order, after which the account has this key. */
+    void order(Instruction instruction, SigningKey tradersKey);
+
+    /** Begins a command under its fault. What it returns ends a fault that overlaps the next step, and waits for the answer. */
+    Supplier<Ending> start(Step.Command command, Supplier<Answer> work);
+
+    void endPrograms(Step.Machine machine, List<Door> doors);
+
+    /** Does an event's part that is neither an order nor a change to a folder. */
+    void undergo(Step.Event event);
+
+    /** See {@link Played#standing}. */
+    Optional<List<Shown>> standing();
+
+    /** What validators have seen since the last call. */
+    List<String> traffic();
+
+    /** Opens one of the interfaces to a folder. */
+    default Door door(Step.Via via, Path clusterFile, Path folder) {
+        return switch (via) {
+            case COMMAND, FILE -> new CommandDoor(clusterFile, folder);
+            case JAVA -> new JavaDoor(clusterFile, folder);
+            default -> throw new UnsupportedOperationException(via + " takes real validators");
+        };
+    }
+}

@@ -1,0 +1,125 @@
+package gavel.oracle.play;
+
+import gavel.client.ClusterException;
+import gavel.client.Network;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Slip;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.oracle.history.Answer;
+import gavel.oracle.history.Fault;
+import gavel.oracle.history.Row;
+import gavel.oracle.history.Step;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.file.ClusterFile;
+import gavel.protocol.file.Json;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A program that keeps one {@link Trader}. */
+final class JavaDoor implements Door {
+    private final Network network;
+    private final Trader trader;
+
+    JavaDoor(Path clusterFile, Path folder) {
+        network = new Network(ClusterFile.read(clusterFile));
+        trader = new Trader(network.client(), AccountFolder.open(folder));
+    }
+
+    @Override
+    public Answer give(Step.Command command, Map<Row, String> slots) {
+        try {
+            Bids bids = trader.bids(latestListing(command));
+            if (command.verb() == Step.Verb.RESEND) {
+                trader.unfinished().forEach(auction -> trader.bids(auction).resend(Progress.NONE));
+                return Answer.NONE;
+            }
+            return Outcomes.read(Json.mapper()
+                    .valueToTree(
+                            command.verb() == Step.Verb.LIST
+                                    ? bids.statement(Progress.NONE)
+                                    : bids.send(request(command, slots), consent(command), Progress.NONE)));
+        } catch (NothingSent | ClusterException e) {
+            return new Answer(Answer.Verdict.NOTHING_SENT, List.of(), e.getMessage());
+        } catch (RuntimeException e) {
+            return new Answer(Answer.Verdict.CRASHED, List.of(), e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        network.close();
+    }
+
+    /** An instruction dates from its own call, so nothing that could stall comes before that. */
+    private AuctionInfo latestListing(Step.Command command) {
+        boolean asks = command.fault() != Fault.OUTAGE && !command.fault().overlapsNext();
+        return (asks ? trader.auctions() : trader.knownAuctions())
+                .reversed().stream()
+                        .findFirst()
+                        .orElseThrow(() -> new ClusterException(false, "the folder knows no auction"));
+    }
+
+    static Consent consent(Step.Command command) {
+        Set<Slip.Kind> kinds = EnumSet.noneOf(Slip.Kind.class);
+        if (command.verb() == Step.Verb.ADD) {
+            kinds.add(Slip.Kind.FURTHER);
+        }
+        if (command.verb().places() && command.fault().blinds()) {
+            kinds.add(Slip.Kind.UNREAD);
+        }
+        return new Consent(kinds, Set.of());
+    }
+
+    private static Request request(Step.Command command, Map<Row, String> slots) {
+        Function<Row, BidName> name = row ->
+                new BidName(slots.getOrDefault(row, ""), row.lot(), row.reference(), line(row), Optional.empty());
+        Stream<Row> rows = command.rows().stream();
+        return switch (command.verb()) {
+            case PLACE, ADD -> new Request.Place(rows.map(JavaDoor::wish).toList());
+            case SET -> new Request.Book(rows.map(JavaDoor::wish).toList());
+            case REPLACE ->
+                new Request.Replace(
+                        rows.map(row -> repricing(name.apply(row), wish(row))).toList());
+            case WITHDRAW -> new Request.Withdraw(rows.map(name).toList());
+            case AGAIN -> new Request.Again(List.of());
+            case LIST, RESEND -> throw new IllegalArgumentException(command + " is no request");
+        };
+    }
+
+    private static Repricing repricing(BidName name, Wish wish) {
+        return new Repricing(name, wish.amount(), wish.quantity(), wish.deposit(), Optional.empty());
+    }
+
+    private static Wish wish(Row row) {
+        return new Wish(
+                row.lot(),
+                Performance.euros(row.ask().price()),
+                stated(row.ask().megawatts()),
+                stated(row.deposit()).map(Performance::euros),
+                row.reference(),
+                line(row),
+                Optional.empty());
+    }
+
+    private static String line(Row row) {
+        return stated(row.line()).map(String::valueOf).orElse("");
+    }
+
+    private static Optional<Integer> stated(int number) {
+        return Optional.of(number).filter(_ -> number > 0);
+    }
+}
