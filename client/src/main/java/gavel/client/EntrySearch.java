@@ -61,6 +61,7 @@ final class EntrySearch {
     private final AuctionInfo auction;
     private final int shard;
     private final SigningKey key;
+    private final Extent extent;
     private final Findings findings;
     private final Moment began = Moment.now();
 
@@ -72,7 +73,15 @@ final class EntrySearch {
     private volatile long advancedNs = began.stopwatchNs();
 
     /** @param witnesses how many validators must call a key the account's */
-    EntrySearch(Client client, AuctionInfo auction, int shard, SigningKey key, SlotPrefixes knownSlots, int witnesses) {
+    EntrySearch(
+            Client client,
+            AuctionInfo auction,
+            int shard,
+            SigningKey key,
+            SlotPrefixes knownSlots,
+            Extent extent,
+            int witnesses) {
+        this.extent = extent;
         this.client = client;
         this.cluster = client.cluster();
         this.auction = auction;
@@ -110,7 +119,7 @@ final class EntrySearch {
                     } catch (InterruptedException e) {
                         throw new CompletionException(e);
                     }
-                    return !findings.isEmpty();
+                    return findings.count() > 0;
                 },
                 Thread::startVirtualThread);
     }
@@ -170,6 +179,7 @@ final class EntrySearch {
         boolean hopeless = failures.size() > cluster.size() - cluster.quorum();
         return finished.size() >= cluster.quorum()
                 || finished.size() + failures.size() == cluster.size()
+                || findings.count() >= extent.most()
                 || (hopeless && refusal().isPresent())
                 || leftNs(hopeless ? LAST_CHANCE : LONGEST_STALL, advancedNs) <= 0;
     }
@@ -186,7 +196,8 @@ final class EntrySearch {
             EntryQuestion.Body body = question(validator, checked, known, (BitSet) groups.clone());
             byte[] signed = Wire.encode(new EntryQuestion(key.verifyingKey(), body, signatures.get(validator - 1)));
             long askedNs = System.nanoTime();
-            Reply reply = client.call(validator, shard, Call.post(Urls.ownEntries(auction.id()), signed))
+            Reply reply = client.call(
+                            validator, shard, Call.post(Urls.ownEntries(auction.id(), extent.since()), signed))
                     .get();
             long answeredNs = System.nanoTime();
             if (reply.blamesRequest()) {

@@ -80,8 +80,8 @@ final class Findings {
         }
     }
 
-    synchronized boolean isEmpty() {
-        return found.isEmpty();
+    synchronized int count() {
+        return found.size();
     }
 
     synchronized FoundEntries report(OptionalLong timeNs, Optional<ClusterException> shortfall) {

@@ -371,7 +371,18 @@ public final class Reader {
     /** The same for a caller that keeps its slots' short form between reads. */
     public CompletableFuture<FoundEntries> entries(
             AuctionInfo auction, String account, SigningKey key, SlotPrefixes knownSlots, Duration patience) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, cluster.overlap())
+        return entries(auction, account, key, knownSlots, Extent.ALL, patience);
+    }
+
+    /** The same for a part of the entries. */
+    public CompletableFuture<FoundEntries> entries(
+            AuctionInfo auction,
+            String account,
+            SigningKey key,
+            SlotPrefixes knownSlots,
+            Extent extent,
+            Duration patience) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent, cluster.overlap())
                 .start(patience);
     }
 
@@ -381,7 +392,19 @@ public final class Reader {
      */
     public CompletableFuture<Boolean> hasOtherEntries(
             int validator, AuctionInfo auction, String account, SigningKey key, SlotPrefixes knownSlots) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, 1).findsAnyAt(validator);
+        return hasOtherEntries(validator, auction, account, key, knownSlots, Extent.ALL);
+    }
+
+    /** The same for a part of the entries. */
+    public CompletableFuture<Boolean> hasOtherEntries(
+            int validator,
+            AuctionInfo auction,
+            String account,
+            SigningKey key,
+            SlotPrefixes knownSlots,
+            Extent extent) {
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent, 1)
+                .findsAnyAt(validator);
     }
 
     /**

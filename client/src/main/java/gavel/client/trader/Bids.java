@@ -239,6 +239,10 @@ public final class Bids {
                                 .formatted(change.id.lot()))
                 .distinct()
                 .toList()));
+        if (auction.look(view -> view.present().skipping().below() > 0)) {
+            notes.add(
+                    "the rows of earlier books were not read, so an unchanged row may rank earlier in a tie than its stamp says");
+        }
         // A revocation or a suspension may have put the bids out, and validators no longer tell this key.
         boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
         return auction.look(view -> new Statement(

@@ -131,6 +131,10 @@ final class Command {
     private Read read(OwnAuction addressed, Request request, boolean preview) {
         OwnAuction auction = route(addressed, request);
         requireOpen(auction, request);
+        if (request instanceof Request.Place) {
+            // A row that any earlier book had is a repeat, and must not come back.
+            auction.store.skipNothing();
+        }
         if (request instanceof Request.Place(List<Wish> wishes)
                 && auction.trader.stores.look(() -> wishes.stream().anyMatch(auction.store::mayHaveLeftOut))) {
             var _ = auction.recall();

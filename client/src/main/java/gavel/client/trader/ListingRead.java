@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
+import gavel.client.Extent;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Moment;
@@ -8,12 +9,14 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** One read of the account's entries in one listing, into its store. */
 record ListingRead(Trader trader, AuctionInfo auction) {
@@ -35,7 +38,8 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         }
         try {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
-            var _ = trader.keys.withAny(key -> take(entries(key), terms).complete());
+            var _ = trader.keys.withAny(
+                    key -> conclude(search(key, terms, progress)).complete());
             if (!auction.hasEnded()) {
                 trader.sender(auction.id()).lookUp(progress);
             }
@@ -60,7 +64,13 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     boolean hasNewsAt(int validator) {
         return Futures.join(trader.client
                 .reader()
-                .hasOtherEntries(validator, auction, trader.name(), trader.keys.likeliest(), knownSlots()));
+                .hasOtherEntries(
+                        validator,
+                        auction,
+                        trader.name(),
+                        trader.keys.likeliest(),
+                        knownSlots(),
+                        Extent.from(skipping(Skipping::below))));
     }
 
     private void readBackWithNewKeys() {
@@ -83,12 +93,40 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         return words.isComplete() && (words.terms().isPresent() || words.isOld());
     }
 
-    private FoundEntries entries(SigningKey key) {
-        return Futures.join(trader.client.reader().entries(auction, trader.name(), key, knownSlots(), PATIENCE));
+    /** Keeps what it finds. If much is unknown, it first reads all but the members of sets, to see which books it can skip. */
+    private FoundEntries search(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
+        boolean maySkip = !auction.hasEnded() && skipping(Skipping::isAllowed);
+        long since = maySkip ? skipping(Skipping::below) : 0;
+        if (maySkip && since == 0) {
+            FoundEntries few = entries(key, new Extent(0, Skipping.FEW));
+            if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
+                return keep(few, terms);
+            }
+            since = Revision.MOST;
+        }
+        return search(key, since, terms, progress);
+    }
+
+    private FoundEntries search(SigningKey key, long since, CompletableFuture<Terms> terms, Progress progress) {
+        FoundEntries found = keep(entries(key, Extent.from(since)), terms).complete();
+        if (since > 0) {
+            trader.sender(auction.id()).lookUp(progress);
+        }
+        long next = skipping(skipping -> skipping.afterReading(since, found));
+        return next == since ? found : search(key, next, terms, progress);
+    }
+
+    private <T> T skipping(Function<Skipping, T> question) {
+        return trader.stores.look(() -> question.apply(store().words().skipping()));
+    }
+
+    private FoundEntries entries(SigningKey key, Extent extent) {
+        return Futures.join(
+                trader.client.reader().entries(auction, trader.name(), key, knownSlots(), extent, PATIENCE));
     }
 
     /** Entries are worth keeping even without a quorum, since each bears the account's signature. */
-    private FoundEntries take(FoundEntries found, CompletableFuture<Terms> terms) {
+    private FoundEntries keep(FoundEntries found, CompletableFuture<Terms> terms) {
         List<Fact> facts = new ArrayList<>();
         if (found.entries().count() > 0 || found.shortfall().isEmpty()) {
             Listing listing = Futures.join(terms).listing();
@@ -96,6 +134,15 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                 facts.addAll(trader.sealing(auction.id()).readBack(found.entries(), trader.keys.all(), listing));
             }
         }
+        return trader.stores.look(() -> {
+            facts.forEach(store()::learn);
+            return found;
+        });
+    }
+
+    /** Notes that the listing has been read, if it has. */
+    private FoundEntries conclude(FoundEntries found) {
+        List<Fact> facts = new ArrayList<>();
         int unshown = found.hasLines() ? 0 : found.entries().count();
         if (found.timeNs().isPresent()) {
             long timeNs = Futures.join(trader.client.clock().checkedNs());

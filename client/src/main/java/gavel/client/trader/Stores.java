@@ -125,6 +125,14 @@ final class Stores {
             }
         }
 
+        /** From now on reads bring the rows of swept books too. */
+        void skipNothing() {
+            var _ = look(() -> {
+                words.skipping().forbid();
+                return words;
+            });
+        }
+
         /** Whether only a {@link #recall} can tell that the bid is no repeat. Only inside a look. */
         boolean mayHaveLeftOut(Wish wish) {
             return words().lacksPast() && shortcut.mayHaveLeftOut(wish);

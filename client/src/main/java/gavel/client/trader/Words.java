@@ -65,6 +65,7 @@ final class Words {
     private long leastSeen = Long.MAX_VALUE;
 
     private final Holdings holdings = new Holdings(this);
+    private final Skipping skipping = new Skipping(this);
 
     Words(Digest auction, int shard) {
         this.auction = auction;
@@ -147,6 +148,15 @@ final class Words {
         return horizon == 0;
     }
 
+    Skipping skipping() {
+        return skipping;
+    }
+
+    /** The lowest revision that may bear on a later entry, whatever has swept it. */
+    long leastSeen() {
+        return leastSeen;
+    }
+
     void recalled() {
         lacksPast = false;
         // A damaged journal may have lost some, and the next read must then find them.
@@ -163,8 +173,11 @@ final class Words {
         reachDownTo(leastSeen);
     }
 
-    /** Present if the word is a member of the book at the horizon, and so stands for all below it. */
+    /** Present if the word is a member of the book at the horizon, or of the first that was read, and so stands for all below it. */
     Optional<Rank> tieRank(Word word) {
+        if (word.isInSet() && word.precedence.revision() == skipping.below()) {
+            return word.rank();
+        }
         return word.isInSet() && word.precedence.revision() == horizon
                 ? Optional.ofNullable(ties.get(word.slot)).or(word::rank)
                 : Optional.empty();

@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Where each key's entries are among one auction's stored batches, certified or not. It takes three longs for an entry, which can
+ * Where each key's entries are among one auction's stored batches, certified or not. It takes four longs for an entry, which can
  * leave the heap, and no object for a key until that asks. It looks up only those that an account does not know. For one thread.
  */
 final class EntryIndex {
@@ -38,6 +38,9 @@ final class EntryIndex {
     private static final int PREFIX = 0;
     private static final int BATCH_AND_INDEX = 1;
     private static final int PREVIOUS = 2;
+
+    /** Of a set's member. Any other entry is above every revision. */
+    private static final int REVISION = 3;
 
     /** A key's only column. */
     private static final int LATEST = 0;
@@ -102,6 +105,19 @@ final class EntryIndex {
             }
             latest = last;
             return news.length;
+        }
+
+        /** Without the members of sets below this revision. */
+        Places since(long revision) {
+            if (revision == 0) {
+                return this;
+            }
+            Places later = new Places();
+            later.rows = Arrays.stream(rows, 0, count)
+                    .filter(row -> words.get(row, REVISION) >= revision)
+                    .toArray();
+            later.count = later.rows.length;
+            return later;
         }
 
         long prefix(int place) {
@@ -188,7 +204,7 @@ final class EntryIndex {
     EntryIndex(LaneStore disk, int shard, PagedRows.Overflow space) {
         this.space = space;
         this.keyNumbers = new SlotTable(LATEST + 1, new SecureRandom().nextLong(), space);
-        this.words = new PagedRows(PREVIOUS + 1, space);
+        this.words = new PagedRows(REVISION + 1, space);
         this.disk = disk;
         this.shard = shard;
     }
@@ -208,6 +224,7 @@ final class EntryIndex {
                 words.set(size, PREFIX, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
                 words.set(size, BATCH_AND_INDEX, (long) batches.size() << Integer.SIZE | i);
                 words.set(size, PREVIOUS, keyNumbers.get(key, LATEST));
+                words.set(size, REVISION, entries.isMember(i) ? entries.revision(i) : Long.MAX_VALUE);
                 keyNumbers.set(key, LATEST, ++size);
             }
             space.count(SOURCE_BYTES);
@@ -221,9 +238,9 @@ final class EntryIndex {
     }
 
     /** The sums of the prefixes under these keys. */
-    byte[] sums(List<VerifyingKey> keys, long salt) {
+    byte[] sums(List<VerifyingKey> keys, long since, long salt) {
         return placesOf(keys)
-                .map(Places::prefixes)
+                .map(places -> places.since(since).prefixes())
                 .reduce(SlotPrefixes::plus)
                 .orElse(SlotPrefixes.NONE)
                 .sums(salt);
@@ -234,11 +251,12 @@ final class EntryIndex {
      *
      * @param start from 0 to 1. Validators start at different places, so that a client gets different pages from each
      */
-    Page page(List<VerifyingKey> keys, EntryQuestion.Body question, double start) {
+    Page page(List<VerifyingKey> keys, long since, EntryQuestion.Body question, double start) {
         BitSet groups = BitSet.valueOf(question.groups());
         SlotPrefixes known = SlotPrefixes.decode(question.known());
         return read(
                 placesOf(keys)
+                        .map(places -> places.since(since))
                         .flatMap(places -> places.of(places.prefixes().within(groups, known), start)
                                 .mapToObj(place -> new Place(places, place)))
                         .limit(Limits.OWN_ENTRIES + 1)

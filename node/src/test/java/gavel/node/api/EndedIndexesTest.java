@@ -59,7 +59,7 @@ class EndedIndexesTest {
             EndedIndexes tooSmall = new EndedIndexes(store, 0, 1, () -> 0);
             EntryIndex only = tooSmall.of(days.getFirst(), false, 0);
             assertThat(tooSmall.of(days.getFirst(), false, 0)).isSameAs(only);
-            assertThat(only.sums(List.of(entries.key(7)), 1))
+            assertThat(only.sums(List.of(entries.key(7)), 0, 1))
                     .isEqualTo(SlotPrefixes.of(List.of(entries.slot(days.getFirst(), 0, 7)))
                             .sums(1));
         }

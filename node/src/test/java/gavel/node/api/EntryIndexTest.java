@@ -78,18 +78,19 @@ class EntryIndexTest {
             index.add(new Held(batch, batch.id()));
 
             SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
-            assertThat(index.sums(KEYS, SALT)).isNotEqualTo(known.sums(SALT));
+            assertThat(index.sums(KEYS, 0, SALT)).isNotEqualTo(known.sums(SALT));
             assertThat(firstPage(index, false).entries())
                     .as("the first and the last share a slot")
                     .isEqualTo(all);
             assertThat(firstPage(index, true).entries()).isEqualTo(real);
-            assertThat(index.sums(KEYS, SALT)).isEqualTo(known.sums(SALT));
+            assertThat(index.sums(KEYS, 0, SALT)).isEqualTo(known.sums(SALT));
         }
     }
 
     private static EntryIndex.Page firstPage(EntryIndex index, boolean checked) {
         BitSet groups = new BitSet();
         groups.set(0, SlotPrefixes.GROUPS);
-        return index.page(KEYS, new EntryQuestion.Body(1, false, checked, SALT, groups.toByteArray(), new byte[0]), 0);
+        return index.page(
+                KEYS, 0, new EntryQuestion.Body(1, false, checked, SALT, groups.toByteArray(), new byte[0]), 0);
     }
 }

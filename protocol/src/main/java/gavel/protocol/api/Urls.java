@@ -68,6 +68,11 @@ public final class Urls {
         return auction(auction) + "/account-entries";
     }
 
+    /** Without the members of sets below this revision, unless it is 0. */
+    public static String ownEntries(Digest auction, long since) {
+        return ownEntries(auction) + (since == 0 ? "" : "?since=" + since);
+    }
+
     public static String receipts(Digest auction) {
         return auction(auction) + "/receipts";
     }
