@@ -2,6 +2,7 @@ package gavel.cli.validator;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.client.sheet.SavedText;
 import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.Drafts;
@@ -49,7 +50,11 @@ final class Backups {
         @SuppressWarnings("SystemConsoleNull") // Since JDK 25 it is null again when there is no terminal.
         char[] read(boolean twice) throws IOException {
             if (file != null) {
-                return Files.readString(file).lines().findFirst().orElse("").toCharArray();
+                return SavedText.decode(Files.readAllBytes(file))
+                        .lines()
+                        .findFirst()
+                        .orElse("")
+                        .toCharArray();
             }
             Console console = System.console();
             if (console == null) {

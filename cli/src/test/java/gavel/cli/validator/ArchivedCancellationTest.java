@@ -57,9 +57,6 @@ class ArchivedCancellationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the process goes on seeking the auction from its peers",
-            withExceptions = AssertionError.class)
     void aNewDiskThatGotItBackFromItsFileCanArchiveItAgain() throws Exception {
         admin.stop(CONFIGS[0]);
         Folders.delete(folder.resolve("1/validator-1/data"));

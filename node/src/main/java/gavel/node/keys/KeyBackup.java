@@ -34,7 +34,7 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
 
     /** Adds to the folder whatever it lacks. A folder that holds another identity is refused. */
     public KeyFolder restore(Path folder, char[] passphrase) {
-        Content content = Json.decode(Content.class, crypt(Cipher.DECRYPT_MODE, passphrase, salt, sealed));
+        Content content = Json.decode(Content.class, unseal(passphrase));
         Drafts.removeAbandoned(folder);
         KeyFolder keys =
                 KeyFolder.exists(folder) ? KeyFolder.open(folder) : KeyFolder.create(folder, content.identity());
@@ -50,6 +50,15 @@ public record KeyBackup(byte[] salt, byte[] sealed) {
             keys.add(share);
         }
         return keys;
+    }
+
+    /** Releases up to 4.0.0 took a file's byte order mark for the start of its passphrase. */
+    private byte[] unseal(char[] passphrase) {
+        try {
+            return crypt(Cipher.DECRYPT_MODE, passphrase, salt, sealed);
+        } catch (IllegalArgumentException _) {
+            return crypt(Cipher.DECRYPT_MODE, ("\uFEFF" + String.valueOf(passphrase)).toCharArray(), salt, sealed);
+        }
     }
 
     private static byte[] crypt(int mode, char[] passphrase, byte[] salt, byte[] input) {
