@@ -8,6 +8,8 @@ Found by an independent model tester of the trader's commands.
 
 **Fix.** They share one reader, which refuses a row that has ended. Leaving the row out would be a guess, since its amount may have been edited.
 
+A tester of the clients then saw that the states which only a result gives were missing, such as `revoked`, which may be a thief's bid. They count as ended too.
+
 **Cost.** A list with ended rows is refused for its own auction too, where they used to be passed over, and by `bid preview`.
 
 **Test.** The second history in `cli/src/test/histories/files.txt`.

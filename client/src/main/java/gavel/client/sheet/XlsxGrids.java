@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -98,10 +99,12 @@ final class XlsxGrids {
     }
 
     private Stream<Grid.Line> lines(org.dhatim.fastexcel.reader.Sheet sheet, String usualFormat) {
+        // A row need not give its number. The library then counts rows, and can put it above the one before.
+        AtomicInteger number = new AtomicInteger();
         try {
             return sheet.openStream()
                     .map(row -> new Grid.Line(
-                            row.getRowNum(),
+                            number.updateAndGet(before -> Math.max(before + 1, row.getRowNum())),
                             row.stream()
                                     .limit(MAX_COLUMNS)
                                     .map(cell -> cell(cell, usualFormat))

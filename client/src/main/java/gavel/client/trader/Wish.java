@@ -52,7 +52,8 @@ public record Wish(
     public static final Sheet.Layout<Wish> BOOK =
             new Sheet.Layout<>(FILE.required(), FILE.optional(), LISTED, true, Wish::in);
 
-    private static final Pattern ENDED = Pattern.compile("(?i)withdrawn|replaced|refused|excluded");
+    private static final Pattern ENDED =
+            Pattern.compile("(?i)withdrawn|replaced|refused|excluded|revoked|suspended|lot_withdrawn|incomplete|void");
     private static final int MAX_REFERENCE_LENGTH = 200;
 
     public Wish {

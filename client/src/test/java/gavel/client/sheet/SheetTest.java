@@ -176,6 +176,24 @@ class SheetTest {
     }
 
     @Test
+    void aRowWithNoNumberFollowsTheOneBefore() throws IOException {
+        Map<String, String> parts = Workbooks.parts(rawWorkbook("", "", texts("lot", "amount"), texts("a", "5")));
+        parts.compute(
+                "xl/worksheets/sheet1.xml",
+                (_, xml) -> Objects.requireNonNull(xml).replace(" r=\"2\"", "").replace("r=\"1\"", "r=\"3\""));
+        assertThat(Wish.BOOK.read("book", Workbooks.zip(parts)).rows())
+                .extracting(Wish::lot)
+                .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"revoked", "suspended", "lot_withdrawn", "incomplete", "void"})
+    void aBidThatTheResultShowsAsVoidIsNotPlaced(String state) {
+        assertThatThrownBy(() -> read(("lot,amount,state\na,5," + state).getBytes(UTF_8)))
+                .hasMessageContaining("row 2, column state");
+    }
+
+    @Test
     void anotherKindOfWorkbookIsToldHowToBeSaved() throws IOException {
         byte[] strict = rawWorkbook("", "", texts("lot", "amount"), "<c t=\"d\"><v>2027-03-01</v></c>");
         assertThatThrownBy(() -> read(strict)).hasMessageContaining("save it as an ordinary xlsx file or as CSV");
