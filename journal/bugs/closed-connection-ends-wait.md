@@ -6,6 +6,8 @@
 
 **Cause.** The transport reports a closed connection as `Invalid`, and the client takes a quorum of those for a lasting error.
 
-**Fix.** None yet.
+**Fix.** A closed connection is a plain error, which the client takes for a passing one.
 
-**Test.** `web/test/open-bugs.test.ts`, which is expected to fail.
+**Cost.** None.
+
+**Test.** "a reader goes on waiting for the result…" in `web/test/client.test.ts`.

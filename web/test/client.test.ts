@@ -2,11 +2,20 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import { type AddressInfo, connect } from "node:net";
+import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Member } from "../src/client/cluster.ts";
-import { Answers, Client, decode, type Hex, type Reason, type Transport, Unsent } from "../src/client/index.ts";
+import {
+  Answers,
+  Client,
+  decode,
+  type Hex,
+  type Reason,
+  type Transport,
+  Unsent,
+  Validator,
+} from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { AuctionInfo } from "../src/client/records.ts";
 import { Market } from "./market.ts";
@@ -202,6 +211,39 @@ test("validators that hear no quorum do not say how an auction or its lines stan
   await assert.rejects(cutOff.auction("tomorrow"), /hears no quorum/);
   await assert.rejects(cutOff.lines(sealer), /hears no quorum/);
   await assert.rejects(cutOff.furtherLine(sealer, { lot: 0, amountCents: 1n }), /hears no quorum/);
+});
+
+/** What the transport throws when its connection is closed in good order during a poll. */
+async function errorOfAClosedPoll(auction: Hex): Promise<unknown> {
+  const [member] = market.cluster.members;
+  const endpoint = member?.endpoints[0];
+  if (!endpoint) {
+    throw new Error("the cluster has no endpoint");
+  }
+  const relay = createRelay().listen(0, endpoint.host).unref();
+  await once(relay, "listening");
+  const endpoints = [{ ...endpoint, apiPort: (relay.address() as AddressInfo).port }];
+  const validator = new Validator(market.cluster, pinned({ ...member, endpoints }));
+  const poll = validator.result(auction, 10_000).catch((error) => error);
+  const [near] = await once(relay, "connection");
+  const far = connect(endpoint.apiPort, endpoint.host);
+  near.pipe(far).pipe(near);
+  await validator.status(0);
+  near.unpipe(far).resume().end();
+  far.destroy();
+  return poll;
+}
+
+test("a reader goes on waiting for the result when each validator's connection has closed once", async () => {
+  const foggy = await market.list("foggy", "+1h", ["north,1,,,"]);
+  const error = await errorOfAClosedPoll(foggy);
+  await market.gavel("exchange", "cancel", "foggy", "--reason", "Fog");
+  const client = new Client(market.cluster, (member) => {
+    const transport = pinned(member);
+    let calls = 0;
+    return (...request) => (calls++ === 0 ? Promise.reject(error) : transport(...request));
+  });
+  await assert.rejects(client.result(foggy), /cancelled/);
 });
 
 test("a bare key reads what stands on its lines, and its later word holds against an earlier one that comes last", async () => {

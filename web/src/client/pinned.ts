@@ -91,7 +91,9 @@ class Connection {
         onNotice?.();
       });
       const reply = await content(stream.end(body));
-      check(status !== 0, "the connection closed before the reply");
+      if (status === 0) {
+        throw new Error("the connection closed before the reply");
+      }
       return { status, body: reply, withoutQuorum };
     } catch (error) {
       session.close();
