@@ -6,6 +6,8 @@
 
 **Cause.** `AuctionOption.awaited` takes a closed auction only until it has ended.
 
-**Fix.** None yet.
+**Fix.** If the last close is nearer than the next, the command asks for `--auction`. Choosing the nearer one would only have given the wrong day to whoever does mean the next.
 
-**Test.** `UnmeantBidsTest.waitingForResultsJustAfterASettlementDoesNotChooseTheNextDay`, which is expected to fail.
+**Cost.** Waiting from more than half a day ahead needs the name.
+
+**Test.** `UnmeantBidsTest.waitingForResultsJustAfterASettlementDoesNotChooseTheNextDay`.

@@ -169,7 +169,22 @@ public final class AuctionOption {
         return all.stream()
                 .filter(auction -> hasClosed(auction) && !auction.hasEnded())
                 .findFirst()
-                .orElseGet(() -> all.stream().anyMatch(AuctionOption::isOpen) ? onlyOpen(client) : latestDue(client));
+                .orElseGet(
+                        () -> all.stream().anyMatch(AuctionOption::isOpen) ? nextToClose(client) : latestDue(client));
+    }
+
+    /** Whoever starts to wait a moment too late must not get the next day's results in place of today's. */
+    private AuctionInfo nextToClose(Client client) {
+        AuctionInfo open = onlyOpen(client);
+        long nowNs = Futures.await(client.reader().clockNs());
+        AuctionInfo due = latestDue(all(client), nowNs);
+        if (due.hasEnded() && due.closeNs() <= nowNs && nowNs - due.closeNs() < open.closeNs() - nowNs) {
+            throw new Failure(
+                    Exit.BAD_INPUT,
+                    "the close of %s, which has ended, is nearer than that of %s: choose one with --auction"
+                            .formatted(due.name(), open.name()));
+        }
+        return open;
     }
 
     /** For results. */

@@ -92,9 +92,6 @@ class UnmeantBidsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it takes the open auction once the last has settled",
-            withExceptions = AssertionError.class)
     void waitingForResultsJustAfterASettlementDoesNotChooseTheNextDay() {
         list("tomorrow", close.plusSeconds(86_400));
         assertThat(megawattsWon()).isZero();

@@ -165,7 +165,10 @@ public final class AuctionCommand {
         @Mixin
         private AuctionOption which;
 
-        @Option(names = "--wait", description = "Wait for the close and the settlement, however long they take.")
+        @Option(
+                names = "--wait",
+                description =
+                        "Wait for the close and the settlement, however long they take. Give --auction too if an earlier close is nearer.")
         private boolean wait;
 
         @Mixin
