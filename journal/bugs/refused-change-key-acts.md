@@ -6,4 +6,8 @@
 
 **Cause.** The command refuses by itself while an auction is open, and logs no drop on the key's topic.
 
-**Not fixed.** `RefusedKeyChangeTest` shows it.
+**Fix.** It logs that drop first, by the code that `list` and `postpone` use. If the account then has the key, it says so and does not refuse.
+
+**Cost.** That refusal takes a block, and a quorum. The drop also ends a revocation that no validator holds yet, as any order on the key does.
+
+**Test.** `RefusedKeyChangeTest`.

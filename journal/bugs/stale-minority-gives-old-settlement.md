@@ -7,4 +7,8 @@ A readmitted trader was told that it was suspended, with exit 1.
 
 **Cause.** `AuctionOption` resolves a name without asking whether the answer had a quorum. `Reply` doubts a 404 that has none, but not a 403.
 
-**Not fixed.** `StaleMinorityTest` shows both.
+**Fix.** [That of `exchange cancel`](record-cancel-exits-0-and-auction-sells.md) covers both.
+
+**Cost.** The same.
+
+**Test.** `StaleMinorityTest`.

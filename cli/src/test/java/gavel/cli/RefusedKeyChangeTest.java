@@ -7,11 +7,9 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusedKeyChangeTest extends Market {
     @Test
-    @ExpectedToFail(value = "the command refuses by itself, and logs no drop", withExceptions = AssertionError.class)
     void aRefusedRepeatEndsTheAttemptBeforeIt() throws Exception {
         enrol("rekeyed");
         String key = json("account new-key").path("key").asText();
@@ -20,5 +18,8 @@ class RefusedKeyChangeTest extends Market {
         assertThat(refused("exchange change-key rekeyed %s", key)).contains("nothing was changed");
 
         assertThat(PostponeTest.arrive(delayed)).isInstanceOf(Outcome.Refused.class);
+
+        PostponeTest.arrive(PostponeTest.signNow(new Instruction.ChangeKey(name, Imports.key(key))));
+        assertThat(ok("exchange change-key rekeyed %s", key)).contains("had that key already");
     }
 }

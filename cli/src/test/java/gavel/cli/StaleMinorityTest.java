@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Validators that hear no quorum may have missed a listing or a readmission, so their word is not final. */
 class StaleMinorityTest extends Market {
     @Test
-    @ExpectedToFail(value = "a name is resolved with no regard to the quorum", withExceptions = AssertionError.class)
     void aSettledAuctionMayHaveALaterNamesake() throws IOException {
         close = "+1m";
         open("reused");
@@ -25,7 +23,6 @@ class StaleMinorityTest extends Market {
     }
 
     @Test
-    @ExpectedToFail(value = "a 403 is final even without a quorum", withExceptions = AssertionError.class)
     void aSuspendedAccountMayHaveBeenReadmitted() throws IOException {
         enrol("pardoned");
         ok("exchange suspend pardoned");

@@ -133,12 +133,20 @@ public final class Client implements AutoCloseable {
      * asks them the time and inquires again.
      */
     <T> CompletableFuture<T> withPass(Call call, SigningKey key, Function<Call, CompletableFuture<T>> inquiry) {
-        Function<Long, CompletableFuture<T>> dated = nowNs ->
-                inquiry.apply(call.authorized(Pass.sign(cluster(), key, nowNs).header()));
+        Function<Long, CompletableFuture<T>> dated = nowNs -> inquiry.apply(withPass(call, key, nowNs));
         return Futures.orElse(
                 dated.apply(clock.guessNs()),
                 failure -> failure instanceof ClusterException it && it.isAboutPass(),
                 () -> Futures.then(clock.estimateAgainNs(), dated));
+    }
+
+    /** The call with a pass that is dated by the best guess at the validators' time. */
+    Call withPass(Call call, SigningKey key) {
+        return withPass(call, key, clock.guessNs());
+    }
+
+    private Call withPass(Call call, SigningKey key, long nowNs) {
+        return call.authorized(Pass.sign(cluster(), key, nowNs).header());
     }
 
     Links links(int shard) {

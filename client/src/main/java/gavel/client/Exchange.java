@@ -8,6 +8,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.AuctionKeys;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +74,32 @@ public final class Exchange {
     public CompletableFuture<Outcome> list(Listing listing, List<Money> reserves, Path salts) {
         return list(
                 ReserveSealing.terms(cluster, key, ReserveSealing.salt(salts, listing.id(cluster)), listing, reserves));
+    }
+
+    /**
+     * Fails with IllegalArgumentException if a public listing would take the place of a confidential one, whose bids traders
+     * carry over. {@link #list} does so too, but a postponement should ask before it cancels.
+     */
+    public static CompletableFuture<Listing> requireNoWiderDisclosure(Reader reader, Listing listing) {
+        if (listing.isConfidential()) {
+            return CompletableFuture.completedFuture(listing);
+        }
+        CompletableFuture<Listing> replaced = Futures.then(
+                reader.auctions(),
+                all -> all.reversed().stream()
+                        .filter(auction -> auction.name().equals(listing.name()))
+                        .findFirst()
+                        .filter(latest -> latest.stage() != Stage.SETTLED)
+                        .map(latest -> reader.listing(latest.id()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(listing)));
+        return Futures.map(replaced, old -> {
+            if (old.isConfidential()) {
+                throw new IllegalArgumentException(
+                        listing.name()
+                                + " was listed as confidential, and its bids would be carried over and published. Keep --disclosure confidential, or choose another name");
+            }
+            return listing;
+        });
     }
 
     /** Ends an auction without a result, if that is logged before its close entry. */
@@ -157,10 +185,24 @@ public final class Exchange {
                 .map(commit -> Reader.verified(commit, commit.verify(cluster)).height())
                 .orElse(0L);
         return Futures.then(
-                askEach(call, read, HEIGHT_PATIENCE_S),
+                askEach(client.withPass(call, key), read, HEIGHT_PATIENCE_S),
                 heights -> heights.isEmpty()
-                        ? new Inquiry<>(client, 0, call, read).patiently().proven()
+                        ? firstToAnswer(call, read)
                         : CompletableFuture.completedFuture(Collections.max(heights)));
+    }
+
+    /** An outage may outlast a pass. */
+    private <T> CompletableFuture<T> firstToAnswer(Call call, Function<Reply, T> read) {
+        return Futures.orElse(
+                client.withPass(
+                                call,
+                                key,
+                                shown -> new Inquiry<>(client, 0, shown, read)
+                                        .patiently()
+                                        .proven())
+                        .orTimeout(Pass.LIFE.toSeconds() / 2, TimeUnit.SECONDS),
+                TimeoutException.class::isInstance,
+                () -> firstToAnswer(call, read));
     }
 
     private CompletableFuture<UrgentOrder.Holders> holders(Order order) {
@@ -280,8 +322,11 @@ public final class Exchange {
     private CompletableFuture<Outcome> list(Instruction.ListAuction terms) {
         Outcome other =
                 new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
+        // Like any order it waits for a quorum, which a read would not.
+        CompletableFuture<Listing> checked = Futures.then(
+                height(heights().patiently()), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
         return Futures.then(
-                orderKnowingNames(terms),
+                Futures.then(checked, _ -> orderKnowingNames(terms)),
                 outcome -> outcome instanceof Outcome.Repeated
                         ? Futures.map(areListed(terms), same -> same ? outcome : other)
                         : CompletableFuture.completedFuture(outcome));

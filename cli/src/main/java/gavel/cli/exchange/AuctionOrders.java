@@ -1,7 +1,6 @@
 package gavel.cli.exchange;
 
 import gavel.cli.Exit;
-import gavel.cli.Failure;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.ClusterException;
@@ -14,7 +13,6 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
-import gavel.protocol.ledger.Stage;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
@@ -22,8 +20,10 @@ import gavel.protocol.market.Ties;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -90,43 +90,20 @@ final class AuctionOrders {
             return close;
         }
 
-        /**
-         * For a refusal that depends on the time or on the ledger. An earlier attempt may have passed that check and still
-         * be on its way, and a refusal that the ledger has not seen would not end it.
-         */
+        /** For a refusal that depends on the time or on the ledger. */
         final IllegalArgumentException refusal(Client client, String why) {
-            Optional<Digest> cancelled;
-            Exchange exchange = client.exchange(key());
-            try {
-                cancelled = mayHaveCancelled(client, name);
-                cancelled.ifPresent(auction -> Futures.await(exchange.order(Instruction.Drop.cancellations(auction))));
-                var _ = Futures.await(exchange.order(Instruction.Drop.listings(name)));
-            } catch (ClusterException e) {
-                throw new Failure(
-                        Exit.UNAVAILABLE,
-                        why + ". An earlier attempt, if there was one, may still take effect: " + e.getMessage());
-            }
+            List<Digest> cancelled = new ArrayList<>();
+            endEarlierAttempts(client, why, () -> {
+                mayHaveCancelled(client, name).ifPresent(cancelled::add);
+                return Stream.concat(
+                        cancelled.stream().map(Instruction.Drop::cancellations),
+                        Stream.of(Instruction.Drop.listings(name)));
+            });
             return new IllegalArgumentException(
-                    mayHaveCancelled(client, name).equals(cancelled)
+                    mayHaveCancelled(client, name).stream().toList().equals(cancelled)
                             ? why
                             : why
                                     + ". But it has ended just now, perhaps by an earlier attempt: see 'gavel auction list'");
-        }
-
-        /** Traders' programs carry their bids from a cancelled listing into the next one of its name. */
-        private void requireNoWiderDisclosure(Client client, Listing listing) {
-            boolean wider = !listing.isConfidential()
-                    && Futures.await(reader(client).auctions()).reversed().stream()
-                            .filter(auction -> auction.name().equals(name))
-                            .limit(1)
-                            .anyMatch(latest -> latest.stage() != Stage.SETTLED
-                                    && Futures.await(client.reader().listing(latest.id()))
-                                            .isConfidential());
-            if (wider) {
-                throw new IllegalArgumentException(
-                        name
-                                + " was listed as confidential, and its bids would be carried over and published. Keep --disclosure confidential, or choose another name");
-            }
         }
 
         @Override
@@ -151,7 +128,7 @@ final class AuctionOrders {
                                 .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
             }
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
-            requireNoWiderDisclosure(client, listing);
+            Futures.await(Exchange.requireNoWiderDisclosure(reader(client), listing));
             makeWay(client, listing);
             // Beside the file, since whoever can read there has the reserves anyway.
             Path salts = file.resolveSibling(".gavel-salts");

@@ -20,6 +20,7 @@ import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -179,25 +180,34 @@ final class BarOrders {
                         account + " has the new key, and its old keys are revoked. It must place its bids anew.",
                         account + " had that key already, and its old keys were revoked.");
             }
-            if (!planned) {
-                refuseWhileAnAuctionIsOpen(client);
+            Optional<String> objection = planned ? Optional.empty() : objection(client);
+            if (objection.isPresent()) {
+                endEarlierAttempts(client, objection.get(), () -> {
+                    doubt().throwIfRaised();
+                    return Stream.of(Instruction.Drop.keys(account));
+                });
+                if (!Futures.await(client.reader().account(account, key()))
+                        .balance()
+                        .key()
+                        .equals(replacement)) {
+                    throw new IllegalArgumentException(objection.get());
+                }
             }
             return order(
                     client,
                     new Instruction.ChangeKey(account, replacement),
                     account + " has the new key in later auctions. Those already listed still take the old one.",
-                    account + " had that key already.");
+                    account + " had that key already. If an old one may have been copied, add --revoke.");
         }
 
-        private static void refuseWhileAnAuctionIsOpen(Client client) {
-            for (AuctionInfo auction : Futures.await(client.reader().auctions())) {
-                if (auction.stage() == Stage.OPEN) {
-                    throw new IllegalArgumentException(
+        private Optional<String> objection(Client client) {
+            return Futures.await(reader(client).auctions()).stream()
+                    .filter(auction -> auction.stage() == Stage.OPEN)
+                    .findFirst()
+                    .map(auction ->
                             ("nothing was changed: %s is open until %s. If an old key may have been copied, add --revoke,"
                                             + " which voids its bids there. If not, add --planned, which keeps them")
                                     .formatted(auction.name(), Words.time(auction.closeNs())));
-                }
-            }
         }
     }
 }

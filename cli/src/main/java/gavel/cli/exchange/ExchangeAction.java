@@ -13,6 +13,7 @@ import gavel.protocol.ledger.Outcome;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Option;
 
@@ -66,6 +67,21 @@ abstract class ExchangeAction extends ClusterAction {
             throw e;
         }
         return changed(outcome);
+    }
+
+    /**
+     * Comes before a refusal that depends on the time or on the ledger. An earlier attempt may have passed that check and still
+     * be on its way, and a refusal that the ledger has not seen would not end it.
+     */
+    final void endEarlierAttempts(Client client, String why, Supplier<Stream<Instruction.Drop>> drops) {
+        try {
+            drops.get()
+                    .forEachOrdered(drop -> Futures.await(client.exchange(key()).order(drop)));
+        } catch (ClusterException e) {
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    why + ". An earlier attempt, if there was one, may still take effect: " + e.getMessage());
+        }
     }
 
     static boolean changed(Outcome outcome) {

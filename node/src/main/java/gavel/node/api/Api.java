@@ -94,7 +94,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.ACCOUNTS, accounts::accounts),
                 post(Urls.ORDERS, new OrderRoute(backend, metrics)::order).openTo(ANYONE),
                 get(Urls.HEIGHT, exchange::height).openTo(ANYONE),
-                get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(ANYONE),
+                get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(AUDITOR),
                 post(Urls.CANCELLATIONS, exchange::hold).openTo(ANYONE),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),

@@ -41,7 +41,7 @@ final class ExchangeRoutes {
         });
     }
 
-    /** Also while it recovers, as it does until there is a quorum. */
+    /** Also while it recovers, as it does until there is a quorum. It needs a pass, since an outcome can name an account. */
     void latestCommit(Request request) {
         request.on(
                 backend.core(),

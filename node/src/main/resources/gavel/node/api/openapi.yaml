@@ -462,6 +462,7 @@ paths:
     get:
       operationId: latestCommit
       summary: The latest block that this process can prove, whose height an urgent order names when there is no quorum
+      security: [{pass: []}]
       responses:
         "200":
           description: Empty if it knows of none. The log may be longer.

@@ -365,6 +365,16 @@ class ApiTest {
         }
     }
 
+    @Test
+    void soDoesTheLatestCommitWhoseOutcomeCanNameAnAccount() throws Exception {
+        HttpRequest.Builder bare = HttpRequest.newBuilder(address(Urls.CANCELLATIONS));
+        assertThat(http.send(bare.build(), BodyHandlers.ofString()).statusCode())
+                .isEqualTo(401);
+        bare.header("authorization", Pass.sign(cluster, ANNA, Times.nowNs()).header());
+        assertThat(http.send(bare.build(), BodyHandlers.ofString()).statusCode())
+                .isEqualTo(403);
+    }
+
     /** The first validator may be a moment behind those that the library asked. */
     private static JsonObject awaitJson(String url, byte[] body) throws Exception {
         HttpResponse<String> reply = call(url, body);

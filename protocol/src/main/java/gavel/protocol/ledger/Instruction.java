@@ -43,8 +43,8 @@ public sealed interface Instruction extends Order.Content {
             case ListAuctionV1 terms -> terms.current().topic();
             case SuspendV1 suspend -> TOPIC.hash("suspension", suspend.account());
             case Suspend suspend -> TOPIC.hash("suspension", suspend.account());
-            case ChangeKey change -> TOPIC.hash("key", change.account());
-            case Revoke revoke -> TOPIC.hash("key", revoke.account());
+            case ChangeKey change -> Drop.keys(change.account()).topic();
+            case Revoke revoke -> Drop.keys(revoke.account()).topic();
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case WithdrawLots lots -> TOPIC.hash("lots", lots);
             case Allow _ -> TOPIC.hash("allowances");
@@ -271,6 +271,10 @@ public sealed interface Instruction extends Order.Content {
     record Drop(Digest topic) implements Instruction {
         public static Drop listings(String name) {
             return new Drop(TOPIC.hash("listing", name));
+        }
+
+        public static Drop keys(String account) {
+            return new Drop(TOPIC.hash("key", account));
         }
 
         public static Drop cancellations(Digest auction) {
