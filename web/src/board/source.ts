@@ -81,6 +81,10 @@ export function pulseOf({ cluster, validator }: Source): () => Promise<Pulse> {
       validator.status(at + 1).catch(() => undefined),
     );
     const first = await validator.status(0);
+    if (first.validator === 0 && first.cluster !== cluster.id) {
+      // `gavel board` has followed a handover, and the page needs the new keys.
+      location.reload();
+    }
     const clockAheadMs = toMs(first.clockNs) - Date.now();
     if (known?.logHeight !== first.logHeight || known.doubted || !first.ready) {
       let doubted = false;

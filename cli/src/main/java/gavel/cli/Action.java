@@ -1,14 +1,17 @@
 package gavel.cli;
 
+import gavel.client.Futures;
 import gavel.client.sheet.Sheet;
 import gavel.protocol.file.Json;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -27,7 +30,9 @@ public abstract class Action implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    private final Map<Map.Entry<Sheet.Layout<?>, Path>, List<?>> read = new HashMap<>();
+    private final Map<Map.Entry<Sheet.Layout<?>, Path>, CompletableFuture<List<?>>> read = new HashMap<>();
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
 
     protected abstract Exit run() throws Exception;
 
@@ -43,7 +48,16 @@ public abstract class Action implements Callable<Integer> {
             return exit.code();
         } finally {
             out().flush();
+            for (AutoCloseable resource : opened) {
+                resource.close();
+            }
         }
+    }
+
+    /** Closes the resource when the command ends. */
+    protected final <T extends AutoCloseable> T untilTheEnd(T resource) {
+        opened.add(resource);
+        return resource;
     }
 
     protected final boolean json() {
@@ -74,11 +88,12 @@ public abstract class Action implements Callable<Integer> {
         spec.commandLine().getErr().println(line);
     }
 
-    /** It reads a file once, since a command runs again after a handover, and the file may be a pipe. */
+    /** It reads a file once, even a bad one, since a command runs again after a handover, and the file may be a pipe. */
     @SuppressWarnings("unchecked") // The layout is part of the key.
     protected final <T> List<T> rows(Sheet.Layout<T> layout, Path file) {
-        return (List<T>) read.computeIfAbsent(
-                Map.entry(layout, file), _ -> layout.read(file).rows());
+        return (List<T>) Futures.join(read.computeIfAbsent(
+                Map.entry(layout, file),
+                _ -> CompletableFuture.supplyAsync(() -> layout.read(file).rows(), Runnable::run)));
     }
 
     /** A progress bar, which shows only on a terminal. */

@@ -3,18 +3,23 @@ package gavel.cli;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
+import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Successors;
+import gavel.client.trader.NothingSent;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 
 /**
- * A command that talks to the cluster. If it is refused by one that has handed over, and which therefore took nothing from
+ * A command that talks to the cluster. If it fails at one that has handed over, and which therefore took nothing from
  * it, it runs again at the successor. So a command that succeeds pays nothing for following handovers.
  *
  * <p>Its reads fail without a quorum, unless they are given its {@link #doubt}. Once that is raised it cannot succeed.
@@ -45,16 +50,17 @@ public abstract class ClusterAction extends Action {
         successors = cluster.successors(this::note);
         while (true) {
             List<Cluster> known = successors.known();
-            try (Network network = new Network(known.getLast())) {
-                Client client = network.client();
-                try {
-                    return runOnce(client);
-                } catch (Failure | ClusterException e) {
-                    if (!isRefusal(e) || !advance(client)) {
-                        return runAtEarlier(known, e);
-                    }
+            Client client = untilTheEnd(new Network(known.getLast())).client();
+            try {
+                return runOnce(client);
+            } catch (Failure | ClusterException | IllegalArgumentException e) {
+                if (!mayComeFromHandover(e) || !advance(client)) {
+                    return runAtEarlier(known, e);
                 }
             }
+            // A server may still be answering a request with it.
+            var _ = CompletableFuture.runAsync(
+                    client::close, CompletableFuture.delayedExecutor(Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS));
         }
     }
 
@@ -90,9 +96,27 @@ public abstract class ClusterAction extends Action {
         return exit == Exit.OK ? Exit.UNAVAILABLE : exit;
     }
 
-    /** Whether the client's cluster has proved a handover, so that a refusal now leads on to its successor. */
-    protected final boolean advance(Client client) {
+    /** For a command that serves until it is stopped. It asks now and then whether the cluster has handed over, and then runs again at the successor. */
+    protected final Exit serveUntilHandover(Client client, Shifts<?> shifts) throws InterruptedException {
+        while (!advance(client)) {
+            shifts.awaitDoubt();
+        }
+        throw new Failure(Exit.FAILED, "this cluster has handed over");
+    }
+
+    /** The clusters from the file's up to the one before the present one. */
+    protected final List<Cluster> earlierClusters() {
+        List<Cluster> known = Objects.requireNonNull(successors).known();
+        return known.subList(0, known.size() - 1);
+    }
+
+    private boolean advance(Client client) {
         return successors != null && successors.advance(client);
+    }
+
+    /** A mistake in a bid cannot, since it takes an open auction. */
+    private static boolean mayComeFromHandover(RuntimeException e) {
+        return !(e instanceof NothingSent) && Errors.explain(e).exit() != Exit.UNAVAILABLE;
     }
 
     private Exit runAtLatest(List<Cluster> known) throws Exception {

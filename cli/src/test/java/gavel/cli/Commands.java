@@ -5,9 +5,9 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** For the tests that hold every command to one rule, so that a new command cannot be left out. */
-final class Commands {
+public final class Commands {
     /** Such as "exchange cancel". */
-    static final List<String> OF_THE_CLUSTER = below(Gavel.commandLine())
+    public static final List<String> OF_THE_CLUSTER = below(Gavel.commandLine())
             .filter(line -> line.getCommand() instanceof ClusterAction)
             .map(Commands::name)
             .distinct()
@@ -16,7 +16,7 @@ final class Commands {
     private Commands() {}
 
     /** The one of those that a command line gives. */
-    static String of(String line) {
+    public static String of(String line) {
         return OF_THE_CLUSTER.stream()
                 .filter(name -> (line + " ").startsWith(name + " "))
                 .findFirst()

@@ -1,11 +1,13 @@
 package gavel.cli.board;
 
+import gavel.cli.Shifts;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Reader;
 import gavel.node.web.Board;
 import gavel.node.web.LoopbackServer;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
@@ -16,6 +18,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,48 +38,57 @@ final class BoardRoutes {
     /** The page asks for no wait when it wants to know at once that all is well, and an inquiry takes a moment. */
     private static final int LEAST_WAIT_MS = 1_000;
 
-    private final Client client;
-    private final Reader reader;
+    private final Shifts<Client> shifts;
 
-    BoardRoutes(Client client) {
-        this.client = client;
-        this.reader = client.reader();
+    BoardRoutes(Shifts<Client> shifts) {
+        this.shifts = shifts;
     }
 
     void mount(Router router) {
-        Board.mountPage(router, client.cluster());
-        serve(router, Urls.AUCTIONS, this::auctions);
-        serve(router, AUCTION + "/listing", http -> reader.listing(auction(http)));
-        serve(router, AUCTION + "/result", http -> polled(http, reader.result(auction(http))));
-        serve(router, AUCTION + "/lots/:lot", http -> polled(http, reader.lot(auction(http), number(http, "lot"))));
+        Board.mountPage(router, () -> shifts.current().cluster());
+        serve(router, Urls.AUCTIONS, http -> auctions(http, shifts.current()));
+        serve(router, AUCTION + "/listing", http -> reader().listing(auction(http)));
+        serve(router, AUCTION + "/result", http -> polled(http, reader().result(auction(http))));
+        serve(router, AUCTION + "/lots/:lot", http -> polled(http, reader().lot(auction(http), number(http, "lot"))));
         serve(router, AUCTION + "/lots/:lot/bulletin", this::bulletin);
         for (String shard : new String[] {"", SHARD}) {
-            serve(router, shard + Urls.STATUS, http -> Survey.of(client, number(http, "shard")));
+            serve(router, shard + Urls.STATUS, http -> Survey.of(shifts.current(), number(http, "shard")));
             serve(router, shard + AUCTION + "/rows", this::rows);
         }
     }
 
-    private CompletableFuture<Replies.Auctions> auctions(RoutingContext http) {
+    private Reader reader() {
+        return shifts.current().reader();
+    }
+
+    private CompletableFuture<Replies.Auctions> auctions(RoutingContext http, Client client) {
         Doubt doubt = new Doubt();
-        return reader.despite(doubt).auctions().thenApply(all -> {
-            if (doubt.isRaised()) {
-                http.response().putHeader(Urls.WITHOUT_QUORUM_HEADER, "true");
-            }
-            return new Replies.Auctions(all, Optional.empty());
-        });
+        Reader doubting = client.reader().despite(doubt);
+        CompletableFuture<List<AuctionInfo>> listed = doubting.auctions();
+        return doubting.successor()
+                .thenComposeAsync(
+                        successor -> successor.isPresent()
+                                ? auctions(http, shifts.after(client))
+                                : listed.thenApply(all -> {
+                                    if (doubt.isRaised()) {
+                                        http.response().putHeader(Urls.WITHOUT_QUORUM_HEADER, "true");
+                                    }
+                                    return new Replies.Auctions(all, Optional.empty());
+                                }),
+                        Thread::startVirtualThread);
     }
 
     private CompletableFuture<Replies.Pages> rows(RoutingContext http) {
         int shard = number(http, "shard");
         int page = number(http, "page");
-        return longest(reader.lot(auction(http), number(http, "lot")))
-                .thenCompose(lot -> longest(reader.pages(lot, shard, page)));
+        return longest(reader().lot(auction(http), number(http, "lot")))
+                .thenCompose(lot -> longest(reader().pages(lot, shard, page)));
     }
 
     private CompletableFuture<Replies.Pages> bulletin(RoutingContext http) {
         int page = number(http, "page");
-        return longest(reader.lot(auction(http), number(http, "lot")))
-                .thenCompose(lot -> longest(reader.bulletinPages(lot, page)));
+        return longest(reader().lot(auction(http), number(http, "lot")))
+                .thenCompose(lot -> longest(reader().bulletinPages(lot, page)));
     }
 
     private static void serve(Router router, String path, Function<RoutingContext, CompletableFuture<?>> read) {

@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import gavel.cli.Shifts;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
@@ -22,13 +23,14 @@ import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What the page, or a trader's own program, can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
     record Funds(Money free, Money held, Money charged) {}
 
     /**
-     * The account and the auctions, oldest first.
+     * The account and the auctions, oldest first, with those from before a handover.
      *
      * @param clockNs the validators' time, if they have been heard since the desk started
      * @param refusal why the cluster shows no funds to this key, such as that it is revoked or the account suspended
@@ -43,13 +45,15 @@ final class Desk {
 
     private final Client client;
     private final Trader trader;
-    private final Shifts shifts;
+    private final PastClusters past;
+    private final Shifts<Desk> shifts;
     private final int shard;
     private final QuorumWatch watch;
     private final Chores glances = new Chores();
     private volatile Optional<Long> clockAheadNs = Optional.empty();
 
-    Desk(Client client, Trader trader, Shifts shifts) {
+    Desk(Client client, Trader trader, PastClusters past, Shifts<Desk> shifts) {
+        this.past = past;
         this.shifts = shifts;
         this.client = client;
         this.trader = trader;
@@ -73,6 +77,7 @@ final class Desk {
         }
         List<AuctionInfo> auctions = Futures.join(listed);
         doubt.throwIfRaised();
+        past.hear();
         try {
             Balance balance = trader.account().balance();
             Funds funds = new Funds(balance.free(), balance.held(), balance.charged());
@@ -117,7 +122,7 @@ final class Desk {
 
     /** It also has that validator asked what other machines have sent, which then shows in the stored statement. */
     Pulse pulse(Digest id) {
-        AuctionInfo auction = auction(id);
+        AuctionInfo auction = locate(id).auction();
         Pulse pulse = Pulse.take(client.reader(), watch, shard, auction.name());
         pulse.witness()
                 .filter(_ -> !auction.hasEnded())
@@ -128,35 +133,41 @@ final class Desk {
 
     /** Throws if the auction does not end soon, and the page then asks again. */
     AuctionInfo end(Digest auction) {
-        return Futures.await(client.reader().end(auction));
+        return Futures.await(locate(auction).client().reader().end(auction));
     }
 
     List<Award> awards(Digest auction) {
-        return trader.awards(auction(auction));
+        Located found = locate(auction);
+        return found.trader().awards(found.auction());
     }
 
     private Overview overview(List<AuctionInfo> auctions, Optional<Funds> funds, Optional<String> refusal) {
         Optional<String> clockNs = clockAheadNs.map(aheadNs -> Long.toString(Times.nowNs() + aheadNs));
-        return new Overview(trader.name(), Board.address(client.cluster(), 1), auctions, clockNs, funds, refusal);
+        return new Overview(
+                trader.name(),
+                Board.address(client.cluster(), 1),
+                Stream.concat(past.known().stream(), auctions.stream()).toList(),
+                clockNs,
+                funds,
+                refusal);
     }
 
     private Bids bids(Digest auction) {
-        return trader.bids(auction(auction));
+        Located found = locate(auction);
+        return found.trader().bids(found.auction());
     }
 
-    private AuctionInfo auction(Digest id) {
+    private Located locate(Digest id) {
         Doubt doubt = new Doubt();
-        return find(id, trader.knownAuctions())
-                .or(() -> find(id, trader.auctions(doubt)))
-                .orElseThrow(() -> {
+        return Located.among(trader.knownAuctions(), id, client, trader)
+                .or(() -> past.known(id))
+                .or(() -> Located.among(trader.auctions(doubt), id, client, trader))
+                .or(() -> {
                     doubt.throwIfRaised();
-                    return new IllegalArgumentException("no auction has the id " + id);
-                });
-    }
-
-    private static Optional<AuctionInfo> find(Digest id, List<AuctionInfo> auctions) {
-        return auctions.reversed().stream()
-                .filter(auction -> auction.id().equals(id))
-                .findFirst();
+                    return Futures.await(client.reader().successor())
+                            .map(_ -> shifts.after(this).locate(id));
+                })
+                .or(() -> past.find(id))
+                .orElseThrow(() -> new IllegalArgumentException("no auction has the id " + id));
     }
 }

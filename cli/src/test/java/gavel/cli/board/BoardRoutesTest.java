@@ -2,6 +2,7 @@ package gavel.cli.board;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.cli.Shifts;
 import gavel.client.Client;
 import gavel.client.Network;
 import gavel.client.Times;
@@ -54,7 +55,9 @@ class BoardRoutesTest {
                     .join();
             Digest auction = day.id(client.cluster());
             listed = Optional.of(auction);
-            URI board = URI.create(server.listen(0, new BoardRoutes(network.client())::mount));
+            Shifts<Client> shifts = new Shifts<>();
+            shifts.begin(network.client());
+            URI board = URI.create(server.listen(0, new BoardRoutes(shifts)::mount));
 
             assertThat(read(http, board.resolve(Urls.AUCTIONS), Replies.Auctions.class)
                             .auctions())

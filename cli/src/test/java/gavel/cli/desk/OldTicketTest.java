@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.cli.Shifts;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,7 +17,7 @@ class OldTicketTest {
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {
-            URI page = URI.create(server.listen(new Shifts()::current, 0));
+            URI page = URI.create(server.listen(new Shifts<Desk>()::current, 0));
             HttpRequest collect = HttpRequest.newBuilder(page.resolve("/api/answers/" + UUID.randomUUID()))
                     .header("authorization", "Bearer " + "0".repeat(32))
                     .build();

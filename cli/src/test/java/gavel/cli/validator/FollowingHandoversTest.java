@@ -3,13 +3,16 @@ package gavel.cli.validator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import gavel.cli.Commands;
 import gavel.cli.Gavel;
+import gavel.cli.Served;
 import gavel.client.Credential;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Successors;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Urls;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.KeyFile;
@@ -27,11 +30,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +88,17 @@ class FollowingHandoversTest {
         order(1, "credit @money.csv --reference first");
         order(1, "list @lots.csv --name daily --close +1h");
         admin.ok("bid place north 20 --account @anna --auction daily --cluster @1/a/cluster.json");
+        Files.writeString(folder.resolve("bert.csv"), admin.ok("account create bert --dir @bert"));
+        Files.writeString(folder.resolve("berts.csv"), "account,amount\nbert,100\n");
+        order(1, "enrol @bert.csv");
+        order(1, "credit @berts.csv --reference bert");
+        order(1, "list @lots.csv --name secret --close +2m --disclosure confidential");
+        admin.ok("bid place north 33 --account @bert --auction secret --cluster @1/a/cluster.json");
+        admin.ok("bid place north 44 --account @anna --auction secret --cluster @1/a/cluster.json");
+        admin.restartAt(Instant.now().plusSeconds(120), configs(1));
+        admin.start(configs(2));
+        admin.start(configs(3));
+        admin.ok("auction results --wait --auction secret --cluster @1/a/cluster.json");
         startDesk();
         admin.refused(exchange(1, "hand-over --to @2/a/cluster.json"), 1, "settled");
         order(1, "cancel daily --reason Moving");
@@ -141,6 +159,89 @@ class FollowingHandoversTest {
     }
 
     @Test
+    void noCommandEndsAtAClusterThatHasHandedOver() throws IOException {
+        Files.writeString(folder.resolve("bids.csv"), "lot,amount\nnowhere,20\n");
+        Files.writeString(folder.resolve("allowed.csv"), "account,bids\nanna,1000\n");
+        String key = KeyFile.read(folder.resolve("exchange.key")).verifyingKey().toString();
+        List<String> lines = new ArrayList<>(List.of(
+                "auction list",
+                "auction lots",
+                "auction results",
+                "auction curve north",
+                "auction rows north",
+                "exchange ready"));
+        Stream.of(
+                        "place nowhere 1",
+                        "send @bids.csv",
+                        "set @bids.csv",
+                        "list",
+                        "replace nowhere 1",
+                        "withdraw nowhere",
+                        "again",
+                        "receipt nowhere --out @receipt.json")
+                .forEach(words -> lines.add("bid " + words + " --account @anna --auction weekly"));
+        Stream.of("show", "winnings").forEach(words -> lines.add("account " + words + " --account @anna"));
+        Stream.of(
+                        "enrol @anna.csv",
+                        "allow @allowed.csv",
+                        "credit @money.csv --reference first",
+                        "pay-out @money.csv --reference refund",
+                        "suspend nobody",
+                        "readmit anna",
+                        "change-key nobody " + key,
+                        "accounts",
+                        "payouts",
+                        "settlement",
+                        "rows --csv",
+                        "recall",
+                        "list @lots.csv --name late --close 2020-01-01T00:00Z",
+                        "cancel none --reason Fog",
+                        "postpone @lots.csv --name daily --id 0 --close +1h --reason Fog",
+                        "withdraw-lots weekly nowhere")
+                .forEach(words -> lines.add("exchange " + words + " --key @exchange.key"));
+        // The servers have tests below, and the others are about the very cluster that the file names.
+        List<String> covered = new ArrayList<>(
+                List.of("desk", "board", "exchange hand-over", "audit export", "audit handover", "rehearse readers"));
+        lines.forEach(line -> covered.add(Commands.of(line)));
+        assertThat(covered).hasSameElementsAs(Commands.OF_THE_CLUSTER);
+
+        SoftAssertions softly = new SoftAssertions();
+        for (String line : lines) {
+            Files.deleteIfExists(firstProof);
+            softly.assertThat(admin.gavel(line + " --cluster " + file).notes())
+                    .as(line)
+                    .contains("to cluster " + third.id());
+        }
+        softly.assertAll();
+    }
+
+    @Test
+    void theBoardFollowsAndKeepsTheProof() throws Exception {
+        try (Served board = new Served("board", "--cluster", file)) {
+            assertThat(board.get(Urls.AUCTIONS).body()).contains("weekly");
+            assertThat(board.get("/board/cluster.json").body())
+                    .isEqualTo(new String(ClusterFile.FORMAT.encode(ClusterFile.of(third)), StandardCharsets.UTF_8));
+        }
+        assertThat(firstProof).exists();
+    }
+
+    @Test
+    void aDeskReadsAnOldAuctionFromItsOwnCluster() throws Exception {
+        try (Served served = new Served("desk", "--account", folder.resolve("anna"), "--cluster", file)) {
+            JsonNode auctions =
+                    Json.mapper().readTree(served.get("/api/overview").body()).required("auctions");
+            String path = "/api/auctions/" + auctions.required(1).required("id").asText();
+            assertThat(served.get(path + "/listing").body()).contains("daily");
+            assertThat(served.get(path + "/end").body()).contains("Moving");
+            assertThat(served.get(path + "/bids").body()).contains("20.00").doesNotContain("\"doubt\":\"");
+            assertThat(served.get("/api/auctions/"
+                                    + auctions.required(0).required("id").asText() + "/awards")
+                            .body())
+                    .contains("44.00");
+        }
+    }
+
+    @Test
     void anOldAuctionIsStillReadFromItsOwnCluster() {
         admin.ok("auction list --cluster " + file);
         assertThat(admin.ok("bid list --account @anna --auction daily --cluster " + file))
@@ -156,7 +257,8 @@ class FollowingHandoversTest {
             JsonNode overview = Json.mapper()
                     .readTree(http.send(request, HttpResponse.BodyHandlers.ofString())
                             .body());
-            assertThat(overview.required("auctions").findValuesAsText("name")).containsExactly("weekly");
+            assertThat(overview.required("auctions").findValuesAsText("name"))
+                    .containsExactly("secret", "daily", "weekly");
         }
         assertThat(DESKS_NOTES.toString()).contains("to cluster " + third.id());
     }

@@ -4,10 +4,14 @@ import gavel.core.host.Peer;
 import gavel.node.net.Unread;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
+import gavel.wire.Digest;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.Router;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** The public board. A validator's first shard serves it, since that has results first, and the others point there. */
 public final class Board {
@@ -27,10 +31,16 @@ public final class Board {
     }
 
     /** The page and the keys that it checks with, without the answers to its questions. */
-    public static void mountPage(Router router, Cluster cluster) {
+    public static void mountPage(Router router, Supplier<Cluster> cluster) {
         PAGE.mount(router);
-        Asset clusterFile = new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(cluster)));
-        router.get("/board/cluster.json").handler(clusterFile::serve);
+        Map<Digest, Asset> files = new ConcurrentHashMap<>();
+        router.get("/board/cluster.json").handler(http -> {
+            Cluster present = cluster.get();
+            files.computeIfAbsent(
+                            present.id(),
+                            _ -> new Asset("application/json", ClusterFile.FORMAT.encode(ClusterFile.of(present))))
+                    .serve(http);
+        });
     }
 
     /** Call it on each event loop. */
@@ -42,7 +52,7 @@ public final class Board {
             });
             return;
         }
-        mountPage(router, cluster);
+        mountPage(router, () -> cluster);
         if (cluster.shards() > 1) {
             new ShardRelay(
                             Objects.requireNonNull(Vertx.currentContext()).owner(),

@@ -1,4 +1,4 @@
-package gavel.cli.desk;
+package gavel.cli;
 
 import gavel.client.Futures;
 import java.time.Duration;
@@ -6,27 +6,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Which {@link Desk} answers. Each is for one cluster, so a handover brings the next. Thread-safe. */
-final class Shifts {
-    /** An idle desk asks this often whether the cluster has handed over, since the old one may then be stopped. */
+/** Which desk or board answers. Each is for one cluster, so a handover brings the next. Thread-safe. */
+public final class Shifts<T> {
+    /** An idle one asks this often whether the cluster has handed over, since the old one may then be stopped. */
     private static final Duration PAUSE = Duration.ofMinutes(1);
 
     private final Semaphore doubts = new Semaphore(0);
-    private CompletableFuture<Desk> next = new CompletableFuture<>();
-    private volatile CompletableFuture<Desk> current = next;
+    private CompletableFuture<T> next = new CompletableFuture<>();
+    private volatile CompletableFuture<T> current = next;
 
-    synchronized void begin(Desk desk) {
-        next.complete(desk);
+    public synchronized void begin(T server) {
+        next.complete(server);
         current = next;
         next = new CompletableFuture<>();
     }
 
-    Desk current() {
+    public T current() {
         return current.join();
     }
 
-    /** Waits for the desk that replaces one which has heard of a handover. */
-    Desk after(Desk old) {
+    /** Waits for the one that replaces one which has heard of a handover. */
+    public T after(T old) {
         doubts.release();
         return Futures.await(following(old).copy());
     }
@@ -38,7 +38,7 @@ final class Shifts {
         }
     }
 
-    private synchronized CompletableFuture<Desk> following(Desk old) {
+    private synchronized CompletableFuture<T> following(T old) {
         return current().equals(old) ? next : current;
     }
 }
