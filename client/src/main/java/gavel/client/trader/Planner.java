@@ -429,10 +429,15 @@ final class Planner {
         }
         Holdings held = view.present().holdings();
         boolean hasLimit = setting.terms().hasLimit();
-        BigInteger rise = held.rise(drafts.values(), together && hasLimit);
+        BigInteger rise = together
+                ? held.centsOf(drafts.values().stream()
+                                .map(draft -> new Holdings.Stake(draft.id().lot(), draft.amount(), draft.deposit())))
+                        .subtract(held.cents())
+                : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
-        setting.funds().lack(rise, hasLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
-        if (hasLimit && drafts.keySet().containsAll(held.unknown())) {
+        Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
+        funds.lack(rise, hasLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
+        if (hasLimit && (together || drafts.keySet().containsAll(held.unknown()))) {
             exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));
         }
     }
