@@ -24,7 +24,7 @@ final class Chores {
     static void attempt(Runnable work) {
         try {
             work.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             // The page shows a lost quorum or a damaged folder by itself. Whatever it was, the next round must come.
             Failure failure = Errors.explain(e);
             if (failure.exit() == Exit.BUG) {
