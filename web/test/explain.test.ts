@@ -39,7 +39,12 @@ test("a winner that came back is given the stamp that decided", () => {
 
 /** One account's rows, each given as its slot, its status and the slot that it names. */
 function labels(...rows: [string, RowStatus, string?][]) {
-  const all = rows.map(([slot, status, replaces], second) => ({ ...row("anna", second, status), slot, replaces }));
+  const all = rows.map(([slot, status, replaces], second) => ({
+    ...row("anna", second, status),
+    amount: PRICE + BigInt(second),
+    slot,
+    replaces,
+  }));
   return Object.fromEntries(lineLabels(all));
 }
 
@@ -55,6 +60,14 @@ test("on a line, only a bid under another bid is called replaced", () => {
     ),
     { a: "Replaced" },
   );
+});
+
+test("the earlier copy of an unchanged bid is not called a bid that did not count", () => {
+  const first = { ...row("anna", 1, "withdrawn"), slot: "a" };
+  const second = { ...row("anna", 2, "won"), slot: "b", replaces: "a" };
+  assert.doesNotMatch(reasons([first, second], 1), /did not count/);
+  assert.equal(lineLabels([first, second]).get("a"), "Sent again");
+  assert.match(reasons([{ ...first, amount: PRICE - 1n }, second], 2), /1 bid did not count/);
 });
 
 test("in an auction from before lines, an affirmation is not called a withdrawal", () => {

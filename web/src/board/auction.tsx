@@ -127,7 +127,7 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
                 ]),
           ]}
           search={{
-            label: results.value ? "Search lots and winners" : "Search lots",
+            label: results.value && !divisible ? "Search lots and winners" : "Search lots",
             text: ({ name, product, result }) =>
               `${name} ${product?.border ?? ""} ${result ? (result.winner?.account ?? outcomeOf(result)[0]) : ""}`,
           }}

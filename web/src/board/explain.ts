@@ -11,7 +11,7 @@ import type {
 } from "../client/index.ts";
 import { compareRanks } from "../client/verify.ts";
 import { count, money, number, stamp } from "../ui/format.ts";
-import { tieRanks } from "./lines.ts";
+import { repeated, tieRanks } from "./lines.ts";
 import { type Pulse, serverOf } from "./source.ts";
 
 type Valid = RevealedRow & { amount: bigint };
@@ -140,8 +140,9 @@ export function whyItEnded(result: LotResult, rows: RevealedRow[], offer?: Offer
   }
   const price = cleared?.price ?? winner?.amount;
   const toBeat = price ?? reserve;
+  const copies = repeated(rows);
   const exclusions = EXCLUSIONS.flatMap(([status, why]) => {
-    const out = rows.filter((row) => row.status === status);
+    const out = rows.filter((row) => row.status === status && !copies.has(row.slot));
     const higher = out.filter(({ amount }) => amount !== undefined && toBeat !== undefined && amount > toBeat).length;
     const remark =
       higher > 0

@@ -11,17 +11,28 @@ export function lineLabels(rows: RevealedRow[]): Map<string, string> {
       .filter(({ status }) => status !== "withdrawn")
       .flatMap(({ account, slot, replaces }) => [`${account} ${slot}`, `${account} ${replaces ?? slot}`]),
   );
+  const copies = repeated(rows);
   const labels = new Map<string, string>();
   for (const { account, slot, replaces, status } of rows) {
     // Only before version 4 could the entry that a row names stand, or be named by a standing bid as well.
     const besideStanding = standing.has(`${account} ${replaces}`);
     if (status === "withdrawn" && (underBid.has(`${account} ${slot}`) || besideStanding)) {
-      labels.set(slot, "Replaced");
+      labels.set(slot, copies.has(slot) ? "Sent again" : "Replaced");
     } else if (status === "applied" && besideStanding) {
       labels.set(slot, "Affirmation");
     }
   }
   return labels;
+}
+
+/** The slots of the rows that the next bid on their line repeats, as every book does with its unchanged rows. */
+export function repeated(rows: RevealedRow[]): Set<string> {
+  const words = (slot: string | undefined, { account, amount, megawatts, deposit }: RevealedRow) =>
+    `${slot} ${account} ${amount} ${megawatts?.quantity} ${deposit}`;
+  const repeats = new Set(rows.filter(({ amount }) => amount !== undefined).map((row) => words(row.replaces, row)));
+  return new Set(
+    rows.filter((row) => row.status === "withdrawn" && repeats.has(words(row.slot, row))).map(({ slot }) => slot),
+  );
 }
 
 /** Gives a bid's rank in a tie: the earliest in the unbroken run, down its line, with its amount and deposit. */
