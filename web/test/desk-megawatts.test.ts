@@ -73,6 +73,21 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
   await see(desk, "Your exposure is 0.00");
 });
 
+test("an open dialog takes nothing from the step that another machine's book puts on its line", async () => {
+  const auction = await list("moved", "+90m");
+  await market.bid("hydro", auction, "set", book("first,30,10,", "first,20,20,", "first,10,90,"));
+  const desk = await market.openAt(auction, address);
+  await press(desk, "Change the bid of 20.00 on first");
+  await desk.getByLabel("New price").fill("21");
+  await market.bid(market.bareKey("hydro"), auction, "set", book("first,31,10,", "first,9,90,"));
+  await see(desk, "90 MW at 9.00");
+  assert.equal(await desk.getByLabel("New quantity").inputValue(), "20");
+  await press(desk, "Replace");
+  await see(desk, /Check before you send|Nothing was sent/);
+  assert.deepEqual(await market.standing("hydro", auction), ["first 31.00", "first 9.00"]);
+  await market.gavel("exchange", "cancel", "moved", "--reason", "Done");
+});
+
 test("the TypeScript client calls the cheapest bids unfunded once the exposure exceeds the funds", async () => {
   const auction = await list("limited", "+1h");
   const { client } = market;

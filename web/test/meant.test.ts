@@ -101,8 +101,9 @@ test("an open desk shows within seconds what another machine does, in its dialog
   await see(desk, "Your bid of 2,800.00 on north");
   await market.bid(market.bareKey("hydro"), auction, "replace", "north", "1210");
   // The page's own reads are at least 45 s apart.
-  await desk.getByText("Your bid of 1,210.00 on north").waitFor({ timeout: 30_000 });
+  await desk.getByRole("dialog").getByText("On north you now have 1,210.00").waitFor({ timeout: 30_000 });
   await press(desk, "Withdraw");
+  await press(desk, "Withdraw 1 bid");
   await see(desk, "The withdrawal of 1,210.00 on north");
 });
 

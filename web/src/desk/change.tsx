@@ -1,6 +1,8 @@
 /** The dialog that replaces or withdraws a bid. */
 import { useEffect, useRef } from "preact/hooks";
-import { type Auction, type Form, nameOf, type OwnBid } from "./api.ts";
+import { count } from "../ui/format.ts";
+import { Notice } from "../ui/parts.tsx";
+import { type Auction, type Form, type OwnBid, stands, waits } from "./api.ts";
 import { fieldsOf } from "./entering.tsx";
 import type { Terms } from "./terms.ts";
 import { amount, ask } from "./words.ts";
@@ -8,17 +10,25 @@ import { amount, ask } from "./words.ts";
 interface Props {
   auction: Auction;
   terms: Terms;
-  /** As it is now, so the dialog follows a change that is made elsewhere while it is open. */
+  /** As it was when the dialog opened. Its line may have gone to another bid since. */
   bid: OwnBid;
-  onForm(form: Form): void;
+  /** All of the account's, as they are now. */
+  bids: OwnBid[];
+  onSend(form: Form): void;
+  onPreview(form: Form): void;
   onClose(): void;
 }
 
-export function Change({ auction, terms, bid, onForm, onClose }: Props) {
+export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
+  const name = { lot: bid.lot, slot: bid.slot };
+  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
+  const isAsShown = onLot.some(
+    (now) => now.line === bid.line && now.reference === bid.reference && ask(now) === ask(bid),
+  );
   const give = (form: Form) => {
-    onForm(form);
+    (isAsShown ? onSend : onPreview)(form);
     dialog.current?.close();
   };
   return (
@@ -28,13 +38,18 @@ export function Change({ auction, terms, bid, onForm, onClose }: Props) {
         autocomplete="off"
         onSubmit={(event) => {
           event.preventDefault();
-          give({ kind: "replace", rows: [{ ...nameOf(bid), ...fieldsOf(event.currentTarget) }] });
+          give({ kind: "replace", rows: [{ ...name, ...fieldsOf(event.currentTarget) }] });
         }}
       >
         <h2 id="change">
-          Your {bid.state === "withdrawn" && "withdrawn "}bid{bid.amount && ` of ${ask(bid)}`} on {bid.lot} in{" "}
-          {auction.name}
+          Your bid{bid.amount && ` of ${ask(bid)}`} on {bid.lot} in {auction.name}
         </h2>
+        {!isAsShown && (
+          <Notice tone="wait">
+            That has changed since you opened this. On {bid.lot} you now have{" "}
+            {onLot.length === 1 ? ask(onLot[0]) : count(onLot.length, "bid")}, so a preview comes first.
+          </Notice>
+        )}
         <div class="fields">
           <label>
             {terms.divisible.has(bid.lot) ? "New price for each MWh" : "New amount"}
@@ -58,7 +73,7 @@ export function Change({ auction, terms, bid, onForm, onClose }: Props) {
           <button type="submit" class="primary">
             Replace
           </button>
-          <button type="button" onClick={() => give({ kind: "withdraw", rows: [nameOf(bid)] })}>
+          <button type="button" onClick={() => give({ kind: "withdraw", rows: [name] })}>
             Withdraw
           </button>
           <button type="button" onClick={() => dialog.current?.close()}>

@@ -4,7 +4,7 @@ import { count, message } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, auctionApi, Declined, isSameBid, type OwnBid, stands, waits } from "./api.ts";
+import { type Auction, auctionApi, Declined, type OwnBid, stands, waits } from "./api.ts";
 import { hasEnded, useIsPastClose } from "./auction.tsx";
 import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
@@ -191,8 +191,10 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
         <Change
           terms={terms}
           auction={auction}
-          bid={bids.find((bid) => isSameBid(bid, changing)) ?? changing}
-          onForm={send}
+          bid={changing}
+          bids={bids}
+          onSend={send}
+          onPreview={preview}
           onClose={() => setChanging(undefined)}
         />
       )}
