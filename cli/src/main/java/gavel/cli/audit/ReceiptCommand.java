@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Settle \"my bid was lost\" offline, from the trader's receipt and an export.",
             "It exits 0 if the bid was counted or the account overrode it, and 2 if the export is damaged. It exits 1 if the"
-                    + " bid was excluded or lost, its listing was cancelled or the receipt is false."
+                    + " bid was excluded or lost, its listing was cancelled or the receipt is false or fits bids that fared differently."
         },
         footer = "  gavel audit receipt receipt.json monday-export")
 final class ReceiptCommand extends Action {
@@ -61,7 +61,7 @@ final class ReceiptCommand extends Action {
         });
         return switch (complaint.verdict()) {
             case COUNTED, OVERRIDDEN -> Exit.OK;
-            case EXCLUDED, LOST, CANCELLED, FALSE_RECEIPT -> Exit.FAILED;
+            case EXCLUDED, LOST, CANCELLED, FALSE_RECEIPT, MIXED -> Exit.FAILED;
             case UNDECIDED -> Exit.BAD_INPUT;
         };
     }

@@ -15,7 +15,11 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The answer to "my bid was lost". A receipt names a place in a lane, so it needs neither the bid nor the trader's word.
@@ -37,7 +41,9 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
         /** The export is damaged where the answer would be. */
         UNDECIDED,
         /** A quorum signed the receipt, and the exchange cancelled its listing. */
-        CANCELLED
+        CANCELLED,
+        /** The receipt is a whole book's and names no bid, and the book's bids fared differently. */
+        MIXED
     }
 
     /** Throws IllegalArgumentException unless the export is of the receipt's auction, or its log shows that one cancelled. */
@@ -156,12 +162,7 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 Finding.Kind.FILE,
                 Export.rows(rank.shard()).name() + " is not the list that the validators signed");
         if (batch.entries().isCommit(rank.index())) {
-            return rows.pages().stream().anyMatch(page -> page.holds(claim.slot()))
-                    ? of(Verdict.COUNTED, claim, "it is a commit, and its set is complete in the signed rows")
-                    : of(
-                            Verdict.EXCLUDED,
-                            claim,
-                            "it is a commit in the cut, but it completes no set in the signed rows. An audit shows whether it should have");
+            return ofSet(claim, rows.committedBy(claim.slot()));
         }
         boolean wellSigned = checked.wellSigned().get(rank.index())
                 && day.admits(batch.entries().key(rank.index()), rank.shard());
@@ -170,6 +171,39 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 .findFirst()
                 .map(row -> judge(claim, row, wellSigned))
                 .orElseGet(() -> of(Verdict.LOST, claim, "it is in the cut, and the signed rows leave it out"));
+    }
+
+    private static Complaint ofSet(ReceiptFile claim, List<RevealedRow> members) {
+        if (members.isEmpty()) {
+            return of(
+                    Verdict.EXCLUDED,
+                    claim,
+                    "it is a commit in the cut, but it completes no set in the signed rows. An audit shows whether it should have");
+        }
+        if (claim.member().isPresent()) {
+            return members.stream()
+                    .filter(row -> row.slot().equals(claim.member().get()))
+                    .findFirst()
+                    .map(Complaint::honoured)
+                    .orElseGet(() ->
+                            of(Verdict.FALSE_RECEIPT, claim, "the receipt is real, but the bid is not in its book"));
+        }
+        // A book's withdrawals speak for it only if it has no bids.
+        List<RevealedRow> bids = members.stream()
+                .filter(row -> row.status() != Status.APPLIED && row.status() != Status.VOID)
+                .toList();
+        Map<Verdict, Long> counts = (bids.isEmpty() ? members : bids)
+                .stream()
+                        .collect(Collectors.groupingBy(
+                                row -> honoured(row).verdict(), TreeMap::new, Collectors.counting()));
+        return of(
+                counts.size() == 1 ? counts.keySet().iterator().next() : Verdict.MIXED,
+                claim,
+                "it is the receipt of a whole book, which is complete in the signed rows with %s. 'gavel bid receipt' writes one that names a bid"
+                        .formatted(counts.entrySet().stream()
+                                .map(count -> count.getValue() + " "
+                                        + count.getKey().name().toLowerCase(Locale.ROOT))
+                                .collect(Collectors.joining(", "))));
     }
 
     /** A badly signed copy gives its slot no rank: the slot counts at a well-signed copy, even a later one. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -43,6 +44,19 @@ record RowList(Result result, List<ProvedPage> pages) {
                     () -> page.rows(result.lots().get(lot)))
                     .stream();
         });
+    }
+
+    /** The rows of the set that this commit completes, if it does. They share its rank. */
+    List<RevealedRow> committedBy(Digest commit) {
+        return pages.stream()
+                .flatMap(page -> page.page().rows().stream())
+                .flatMap(row -> row.set().stream())
+                .filter(set -> set.commit().equals(Optional.of(commit)))
+                .findFirst()
+                .map(set -> rows().filter(row -> row.rank().member().isPresent()
+                                && row.rank().ofMember(0).equals(set.rank().ofMember(0)))
+                        .toList())
+                .orElse(List.of());
     }
 
     /** Names each slot and bulletin that is not here as {@code truth} has it. */

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.protocol.file.Evidence;
+import gavel.protocol.file.ReceiptFile;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +29,8 @@ record Proofs(View view) {
                     ? new IllegalArgumentException(problem + ", which does not count")
                     : new ClusterException(false, problem + " yet. Name an earlier slot for its receipt");
         });
-        return new Bids.Proof(evidence, reading.doubt());
+        return new Bids.Proof(
+                evidence instanceof ReceiptFile receipt ? receipt.about(word.slot) : evidence, reading.doubt());
     }
 
     private Word latest(BidName name, Survey.Reading reading) {

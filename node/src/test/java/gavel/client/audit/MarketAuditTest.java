@@ -42,6 +42,7 @@ class MarketAuditTest {
     private static MarketDay.Outcome deposits;
     private static MarketDay.Outcome limit;
     private static List<ReceiptFile> book;
+    private static List<ReceiptFile> uneven;
     private static ReceiptFile abandoned;
     private static Fate commit;
 
@@ -85,6 +86,7 @@ class MarketAuditTest {
                             new Bid(hydro, 1, 28, 0, 0),
                             new Bid(solar, 0, 50, 2, 0)));
             book = day.sendSet(second, closeNs, true, new Bid(wind, 0, 50, 90, 0), new Bid(wind, 1, 20, 0, 0));
+            uneven = day.sendSet(first, closeNs, true, new Bid(wind, 2, 11, 0, 11), new Bid(wind, 2, 12, 0, 11));
             abandoned = day.sendSet(second, closeNs, false, new Bid(solar, 0, 99, 21, 0))
                     .getFirst();
             deposits = day.outcome(first);
@@ -109,7 +111,9 @@ class MarketAuditTest {
                         "unopenable",
                         "won 30",
                         "won",
-                        "unopenable");
+                        "unopenable",
+                        "lost",
+                        "over_deposit");
         // 922.5 and 102.5 are rounded up.
         assertThat(charged(deposits)).containsExactly(923L, 103L + 90, 70L);
     }
@@ -134,6 +138,23 @@ class MarketAuditTest {
                 .containsOnly(Complaint.Verdict.COUNTED);
         assertThat(Complaint.settle(day.cluster, limit.export(), abandoned).verdict())
                 .isEqualTo(Complaint.Verdict.EXCLUDED);
+    }
+
+    @Test
+    void aBooksReceiptIsJudgedByTheBidThatItNames() {
+        ReceiptFile whole = uneven.getLast();
+        assertThat(List.of(
+                        whole,
+                        whole.about(uneven.get(0).slot()),
+                        whole.about(uneven.get(1).slot()),
+                        whole.about(deposits.rows().getFirst().slot())))
+                .extracting(receipt -> Complaint.settle(day.cluster, deposits.export(), receipt)
+                        .verdict())
+                .containsExactly(
+                        Complaint.Verdict.MIXED,
+                        Complaint.Verdict.COUNTED,
+                        Complaint.Verdict.EXCLUDED,
+                        Complaint.Verdict.FALSE_RECEIPT);
     }
 
     @Test

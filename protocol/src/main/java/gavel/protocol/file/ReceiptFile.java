@@ -3,10 +3,24 @@ package gavel.protocol.file;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
 import java.nio.file.Path;
+import java.util.Optional;
 
-/** One receipt, as a trader hands it to an auditor. It says nothing of the amount. */
-public record ReceiptFile(Digest slot, Receipt receipt) implements Evidence {
+/**
+ * One receipt, as a trader hands it to an auditor. It says nothing of the amount.
+ *
+ * @param member if the receipt is a book's commit's, the slot of the bid in that book which is asked about
+ */
+public record ReceiptFile(Digest slot, Receipt receipt, Optional<Digest> member) implements Evidence {
     public static final FileFormat<ReceiptFile> FORMAT = new FileFormat<>("receipt", 1, ReceiptFile.class, false);
+
+    public ReceiptFile(Digest slot, Receipt receipt) {
+        this(slot, receipt, Optional.empty());
+    }
+
+    /** The same as evidence for this entry, which may be a member of the set that it commits. */
+    public ReceiptFile about(Digest entry) {
+        return new ReceiptFile(slot, receipt, Optional.of(entry).filter(_ -> !entry.equals(slot)));
+    }
 
     @Override
     public void write(Path file) {
