@@ -58,6 +58,37 @@
               <force>true</force>
             </configuration>
           </execution>
+          <!-- These libraries' jars lack their licences. -->
+          <execution>
+            <id>progressbar-text</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>update-project-license</goal>
+            </goals>
+            <configuration>
+              <licenseName>mit</licenseName>
+              <licenseFile>${project.build.directory}/notices/THIRD-PARTY-progressbar.txt</licenseFile>
+              <outputDirectory>${project.build.directory}/unused</outputDirectory>
+              <organizationName>progressbar</organizationName>
+              <copyrightOwners>Tongfei Chen</copyrightOwners>
+              <inceptionYear>2015</inceptionYear>
+            </configuration>
+          </execution>
+          <execution>
+            <id>jline-text</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>update-project-license</goal>
+            </goals>
+            <configuration>
+              <licenseName>bsd_3</licenseName>
+              <licenseFile>${project.build.directory}/notices/THIRD-PARTY-jline.txt</licenseFile>
+              <outputDirectory>${project.build.directory}/unused</outputDirectory>
+              <organizationName>JLine project</organizationName>
+              <copyrightOwners>the original author or authors</copyrightOwners>
+              <inceptionYear>2002</inceptionYear>
+            </configuration>
+          </execution>
           <!-- Many jars under this licence lack its text. -->
           <execution>
             <id>apache-text</id>

@@ -76,6 +76,8 @@ class PackageIT {
                 .map(name -> name.replaceFirst("^(.*?)-(\\d[^-]*)(-.*)?\\.jar", ":$1:$2 "))
                 .toList();
         assertThat(Files.readString(home.resolve("THIRD-PARTY.txt"))).contains(libraries);
+        assertThat(home.resolve("THIRD-PARTY-progressbar.txt")).content().contains("Tongfei Chen", "MIT");
+        assertThat(home.resolve("THIRD-PARTY-jline.txt")).content().contains("the original author", "JLine");
     }
 
     @Test
