@@ -18,6 +18,10 @@ A third check in `Deposits` would have left the trap for the next caller. The ot
 Every step of a route now fails only its own request. The five calls by which a route can change the core go through `Backend.change`, and a
 fault there still stops the process, as one in taking entries does.
 
+**Why 20,000 simulated days missed it.** They enrolled everyone before the first listing, and read no balance. On half of all days `Bustle` now gives an order
+at each stage of each auction, and then asks a core what the routes ask it. With the old line put back, random days find the crash with no script, and that is now a planted bug.
+Handovers are still not simulated. The first 150 such days failed twice, both times because the simulator's own model let a latecomer join an auction after its close entry.
+
 **Cost.** One comparison for each look at an account.
 
 **Tests.** `RefusalsTest.anAccountThatIsEnrolledWhileAnAuctionIsBeingOpenedHoldsNothingThere` and

@@ -1,17 +1,8 @@
 package gavel.node.api;
 
-import gavel.protocol.Money;
-import gavel.protocol.api.AccountInfo;
-import gavel.protocol.api.Balance;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
-import gavel.protocol.ledger.Account;
-import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Bidders;
-import gavel.protocol.ledger.Ended;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,7 +21,7 @@ final class AccountRoutes {
             int number = backend.ledger()
                     .accountNumber(name)
                     .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no account " + name + " is enrolled"));
-            replyWithHeld(request, OptionalInt.of(number), () -> new AccountInfo(balance(number), admissions(number)));
+            replyWithHeld(request, OptionalInt.of(number), () -> AccountViews.info(backend.validator(), number));
         });
     }
 
@@ -47,7 +38,7 @@ final class AccountRoutes {
                     return new Replies.Balances(
                             Arrays.stream(numbers)
                                     .limit(Limits.ACCOUNTS_PER_PAGE)
-                                    .mapToObj(this::balance)
+                                    .mapToObj(number -> AccountViews.balance(backend.validator(), number))
                                     .toList(),
                             Arrays.stream(numbers)
                                     .skip(Limits.ACCOUNTS_PER_PAGE)
@@ -72,26 +63,5 @@ final class AccountRoutes {
             request.reply(reply.get());
         });
         Backend.change(() -> backend.validator().whenDepositsAreCounted(account, answer));
-    }
-
-    private Balance balance(int number) {
-        Account account = backend.ledger().account(number);
-        long heldCents = backend.validator().heldCents(number);
-        return Balance.of(account, new Money(Math.min(heldCents, Money.MAX_CENTS)));
-    }
-
-    private List<AccountInfo.Admission> admissions(int number) {
-        List<AccountInfo.Admission> admissions = new ArrayList<>();
-        for (Auction auction : backend.ledger().unsettled()) {
-            Bidders bidders = auction.bidders();
-            if (!bidders.keys(number).suspended()) {
-                admissions.add(new AccountInfo.Admission(
-                        auction.id(),
-                        bidders.keys(number).key(),
-                        Ended.unlessEmpty(auction.withdrawnLots()).map(List::size),
-                        new Money(bidders.fundsCents(number))));
-            }
-        }
-        return admissions;
     }
 }

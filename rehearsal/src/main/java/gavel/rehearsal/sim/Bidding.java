@@ -26,6 +26,7 @@ import gavel.rehearsal.sim.world.Dice;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.wire.Digest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Bidding implements SimulatedClient.Front {
     private final Dice dice;
     private final Consumer<Machine> onReceipt;
     private final Map<Digest, Bid> byLeaf = new HashMap<>();
+    private final List<Bid> started = new ArrayList<>();
     private final Set<Bid> answered = new HashSet<>();
     private final Set<CertifiedHeader> verified = new HashSet<>();
 
@@ -167,7 +169,21 @@ final class Bidding implements SimulatedClient.Front {
         start(linking.asSent(List.of(bid)), door, List.of(door));
     }
 
+    /** Repeats a few entries that have been sent, and asks for their receipts, whatever has become of the auction. */
+    void sendSomeAgain(Machine door) {
+        List<Bid> some = dice.some(
+                started.stream()
+                        .filter(bid -> bid.shard() == door.peer().shard())
+                        .toList(),
+                4);
+        if (!some.isEmpty()) {
+            submit(some, door);
+            ask(some, door);
+        }
+    }
+
     private void start(List<Bid> burst, Machine door, List<Machine> doors) {
+        started.addAll(burst);
         burst.forEach(auction::sent);
         submit(burst, door);
         if (dice.chance(0.1)) {

@@ -68,6 +68,14 @@ final class Exchange {
                                 .toList()));
     }
 
+    void credit(long atNs, Trader trader) {
+        order(atNs, new Instruction.Credit("credit-" + given, List.of(transfer(trader, 200))));
+    }
+
+    void allow(long atNs, Trader trader) {
+        order(atNs, new Instruction.Allow(List.of(new Instruction.Allowance(trader.account(), dice.between(1, 500)))));
+    }
+
     void list(long atNs, Sale sale) {
         order(
                 atNs,
@@ -82,10 +90,12 @@ final class Exchange {
 
     void withdraw(Sale sale, List<Integer> lots) {
         if (!lots.isEmpty()) {
-            order(
-                    sale.closesAtNs() + dice.nextLong(-700 * MS, 200 * MS),
-                    new Instruction.WithdrawLots(sale.id(), lots));
+            withdraw(sale.closesAtNs() + dice.nextLong(-700 * MS, 200 * MS), sale, lots);
         }
+    }
+
+    void withdraw(long atNs, Sale sale, List<Integer> lots) {
+        order(atNs, new Instruction.WithdrawLots(sale.id(), lots));
     }
 
     /** Changes an account's key, standing or funds. */

@@ -54,6 +54,9 @@ public final class Simulation {
 
     private final long seed;
     private final Dice dice;
+    /** Present on the half of all days that have a {@link Bustle}. */
+    private final Optional<Dice> bustleDice;
+
     private final Size size;
     private final Plot plot;
     private final Scale scale;
@@ -75,6 +78,7 @@ public final class Simulation {
         Dice plotters = root.fork();
         plot = Plot.draw(size, dice).orCabal(size, plotters).orHoarding(plotters);
         scale = Scale.draw(root.fork());
+        bustleDice = Optional.of(root.fork()).filter(Dice::nextBoolean);
         keys = Keys.of(size);
         agenda = new Agenda(detail, trace);
         network = new Network(agenda, Weather.draw(dice), dice.fork());
@@ -118,7 +122,7 @@ public final class Simulation {
 
     private String heading() {
         return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale
-                + "; " + new Capacity(seed);
+                + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "");
     }
 
     private void live() {
@@ -153,6 +157,7 @@ public final class Simulation {
         long startNs = agenda.nowNs();
         long firstCloseNs = startNs + 3500 * MS;
         long lastCloseNs = firstCloseNs;
+        Optional<Bustle> bustle = bustleDice.map(own -> new Bustle(market, exchange, fleet, agenda, own));
         int auctions = dice.pick(List.of(1, 1, 2, 2, 3));
         for (int number = 1; number <= auctions; number++) {
             boolean first = number == 1;
@@ -162,8 +167,10 @@ public final class Simulation {
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);
-            new Bidding(keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt)
-                    .rush();
+            Bidding bidding = new Bidding(
+                    keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt);
+            bidding.rush();
+            bustle.ifPresent(it -> it.follow(auction, bidding));
             planReads(auction);
             planBars(auction);
             exchange.withdraw(sale, market.capacity().tripped(sale));

@@ -75,6 +75,11 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("rehearsal.sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
+            bug("a closed auction's accounts lack a latecomer", NOTHING_THROWS)
+                    .in(
+                            "protocol.ledger.Bidders",
+                            "return number < count() ? AuctionKeys",
+                            "return number >= 0 ? AuctionKeys"),
             bug("a vote before fsync", LOST_OR_FORKED)
                     .on(Scene.POWER_CUT)
                     .in(

@@ -42,8 +42,14 @@ public final class Market {
         this.cluster = cluster;
         this.dice = dice;
         for (int left = dice.between(3, 12); left > 0; left--) {
-            traders.add(newcomer());
+            addTrader();
         }
+    }
+
+    /** One more to bid in the auctions that follow. */
+    public Trader addTrader() {
+        traders.add(newcomer());
+        return traders.getLast();
     }
 
     /** A trader that has no part in any auction so far. */

@@ -54,6 +54,7 @@ final class Books {
     /** The close of each auction that has a cut. One that is cancelled opens nothing, so its cuts stop counting. */
     private final Map<Digest, Long> closesWithACut = new HashMap<>();
 
+    private final Set<Digest> closed = new HashSet<>();
     private final List<Payout> payouts = new ArrayList<>();
 
     static Map<String, Position> positions(Ledger ledger) {
@@ -85,7 +86,9 @@ final class Books {
                 rows.forEach(row -> {
                     keys.put(row.account(), row.key());
                     positions.put(row.account(), new Position(0, 0, 0));
-                    unsettled.values().forEach(listed -> listed.accounts().put(row.key(), row.account()));
+                    unsettled.entrySet().stream()
+                            .filter(auction -> !closed.contains(auction.getKey()))
+                            .forEach(auction -> auction.getValue().accounts().put(row.key(), row.account()));
                 });
             case Instruction.Credit(var _, var rows) ->
                 rows.forEach(row -> move(row.account(), row.amount().cents(), 0, 0));
@@ -102,6 +105,7 @@ final class Books {
                         () -> instruction + " took effect after a cut");
                 listed.withdrawnLots().addAll(lots);
             }
+            case Instruction.Allow _ -> {}
             case Instruction.ChangeKey(String account, VerifyingKey key) -> keys.put(account, key);
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
         }
@@ -167,6 +171,7 @@ final class Books {
     }
 
     Admitted close(Digest auction) {
+        closed.add(auction);
         Map<String, Long> funds = new HashMap<>();
         positions.forEach((account, position) -> funds.put(account, position.balance()));
         payouts.stream()

@@ -1,0 +1,42 @@
+package gavel.node.api;
+
+import gavel.core.Validator;
+import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.Balance;
+import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Bidders;
+import gavel.protocol.ledger.Ended;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a process says of an account, by its number. For the core's thread. */
+public final class AccountViews {
+    private AccountViews() {}
+
+    public static AccountInfo info(Validator validator, int number) {
+        return new AccountInfo(balance(validator, number), admissions(validator, number));
+    }
+
+    public static Balance balance(Validator validator, int number) {
+        Account account = validator.log().ledger().account(number);
+        long heldCents = validator.heldCents(number);
+        return Balance.of(account, new Money(Math.min(heldCents, Money.MAX_CENTS)));
+    }
+
+    private static List<AccountInfo.Admission> admissions(Validator validator, int number) {
+        List<AccountInfo.Admission> admissions = new ArrayList<>();
+        for (Auction auction : validator.log().ledger().unsettled()) {
+            Bidders bidders = auction.bidders();
+            if (!bidders.keys(number).suspended()) {
+                admissions.add(new AccountInfo.Admission(
+                        auction.id(),
+                        bidders.keys(number).key(),
+                        Ended.unlessEmpty(auction.withdrawnLots()).map(List::size),
+                        new Money(bidders.fundsCents(number))));
+            }
+        }
+        return admissions;
+    }
+}
