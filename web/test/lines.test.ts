@@ -4,6 +4,7 @@ import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { Clock } from "../src/client/clock.ts";
+import { Delivery } from "../src/client/delivery.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
 import { cents, drawing } from "./vectors.ts";
@@ -292,6 +293,27 @@ test("an answer that is handled late sets no time back, and validators that set 
     await clock.read();
     const behindMs = startMs + machine.stopwatchMs - clock.passedMs();
     assert.ok(behindMs >= 0 && behindMs < 5, `${behindMs} ms behind`);
+  }
+});
+
+test("an entry that an old reading has dated goes only once a new one bears the stopwatch out", async (t) => {
+  const machine = machineAt(t, 0);
+  const cases = [
+    { stopwatchMs: 54_000, isUp: true, fate: { type: "refused", reason: "misdated" } },
+    { stopwatchMs: 46_000, isUp: true, fate: { type: "refused", reason: "misdated" } },
+    { stopwatchMs: 50_000, isUp: false, fate: { type: "unknown", objection: "no_quorum" } },
+    { stopwatchMs: 50_000, isUp: true, fate: undefined },
+  ];
+  const started = t.mock.method(Delivery.prototype, "start", () => undefined);
+  for (const { stopwatchMs, isUp, fate } of cases) {
+    Object.assign(machine, { wallMs: 0, stopwatchMs: 0 });
+    let played: Played | undefined = { timeMs: NOW_MS };
+    const client = playing(() => played);
+    const sealer = sealerWith(await client.clock());
+    Object.assign(machine, { wallMs: stopwatchMs, stopwatchMs });
+    played = isUp ? { timeMs: NOW_MS + 50_000 } : undefined;
+    const sent = new Promise((resolve) => started.mock.mockImplementation(() => void resolve("sent")));
+    assert.deepEqual(await Promise.race([client.place(sealer.bid(DRAFT)), sent]), fate ?? "sent");
   }
 });
 

@@ -10,7 +10,7 @@ import { overLimit } from "./limit.ts";
 import { type LineValue, lineage, lineValues } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
-import type { Draft, Sealer } from "./sealer.ts";
+import { type Draft, dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import { onLines, type SealedSet } from "./sets.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
@@ -213,8 +213,18 @@ export class Client {
   /**
    * Offers the entry to validators until it has a receipt or 2q - n turn it away for the same reason. A reason that can
    * pass, such as a lack of funds, leaves its fate unknown. It is safe to repeat. Calls that are made together share a request.
+   * An entry that was dated by an old reading of the time first waits for a new one.
    */
-  place(entry: Entry): Promise<Fate> {
+  async place(entry: Entry): Promise<Fate> {
+    const isWellDated = dateChecks.get(entry.bytes);
+    try {
+      if (isWellDated && !(await isWellDated())) {
+        return { type: "refused", reason: "misdated" };
+      }
+    } catch {
+      return { type: "unknown", objection: "no_quorum" };
+    }
+    dateChecks.delete(entry.bytes);
     if (this.queued.size === 0) {
       setTimeout(() => this.flush());
     }

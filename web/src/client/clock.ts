@@ -1,8 +1,12 @@
 /** A stopwatch stands still in sleep. The wall clock then moves against it, as it also does when it is set. */
 const STEP_MS = 100;
 const FRESH_MS = 60_000;
-/** A stopwatch gains less than this part. */
+/** A stopwatch that is left alone gains less than this part. */
 const DRIFT = 1e-4;
+/** A time service slews the stopwatch with the wall clock, by up to this part of its count. */
+const SLEW = 1 / 9;
+/** An entry is not sent if the stopwatch may have moved its date by more. */
+const ASTRAY_MS = 1_000;
 /** An answer that took longer may have lain unread for long enough to misdate a change. */
 const SLOW_MS = 500;
 
@@ -20,10 +24,19 @@ export const sampleOf = (clockNs: bigint): Sample => ({
 /** How far this machine's wall clock is from its stopwatch. That stays the same while both run. */
 const gapMs = () => Date.now() - performance.now();
 
+/** How far the validators' time was ahead of the stopwatch: most likely, at least and at most. */
+interface Reading {
+  aheadMs: number;
+  leastMs: number;
+  mostMs: number;
+  gapMs: number;
+  beganMs: number;
+}
+
 /** The validators' time, carried forward by this machine's stopwatch. This machine's own time plays no part. */
 export class Clock {
-  private last: { aheadMs: number; gapMs: number; beganMs: number } | undefined;
-  private renewing = false;
+  private last: Reading | undefined;
+  private renewal: Promise<void> | undefined;
 
   /** @param ask gives a quorum's clocks */
   constructor(
@@ -37,12 +50,8 @@ export class Clock {
    */
   passedMs(): number {
     const last = this.running();
-    if (!this.renewing && !(last && performance.now() - last.beganMs < FRESH_MS)) {
-      this.renewing = true;
-      const done = () => {
-        this.renewing = false;
-      };
-      this.read().then(done, done);
+    if (!(last && performance.now() - last.beganMs < FRESH_MS)) {
+      this.renew().catch(() => undefined);
     }
     if (!last) {
       throw new Error("this machine has slept or its clock was set, so await client.clock() and seal again");
@@ -50,7 +59,25 @@ export class Clock {
     return performance.now() + last.aheadMs;
   }
 
-  /** The same for timing polls, where this machine's time will do until there is a reading. */
+  /**
+   * A check of the time that `passedMs` gives now, unless its reading is too recent to need one. The check says whether a later
+   * reading bears that time out, and throws if no quorum gives one.
+   */
+  dueCheck(): (() => Promise<boolean>) | undefined {
+    const { last } = this;
+    const nowMs = performance.now();
+    if (!last || last.aheadMs - last.leastMs + SLEW * (nowMs - last.beganMs) <= ASTRAY_MS) {
+      return undefined;
+    }
+    return async () => {
+      while (!this.last || this.last.beganMs < nowMs - STEP_MS) {
+        await this.renew();
+      }
+      return Math.max(last.aheadMs - this.last.mostMs, this.last.leastMs - last.mostMs) <= ASTRAY_MS;
+    };
+  }
+
+  /** The time for polls, where this machine's time will do until there is a reading. */
   guessMs(): number {
     return Date.now() + (this.last ? this.last.aheadMs - this.last.gapMs : 0);
   }
@@ -74,8 +101,16 @@ export class Clock {
     // Answers that were handled late make the time seem early, by up to the wait. Within that, an earlier reading still holds.
     const { last } = this;
     const keptMs = last ? last.aheadMs - DRIFT * (performance.now() - last.beganMs) : readMs;
-    this.last = { ...began, aheadMs: Math.max(readMs, Math.min(keptMs, readMs + performance.now() - began.beganMs)) };
+    const mostMs = readMs + performance.now() - began.beganMs;
+    this.last = { ...began, aheadMs: Math.max(readMs, Math.min(keptMs, mostMs)), leastMs: readMs, mostMs };
     return samples;
+  }
+
+  private renew(): Promise<void> {
+    this.renewal ??= this.read().finally(() => {
+      this.renewal = undefined;
+    });
+    return this.renewal;
   }
 
   /** The last reading, if the stopwatch has run since. */

@@ -5,7 +5,7 @@ import type { Rota } from "./rota.ts";
 import { untaken } from "./sealer.ts";
 import { type Fate, Unsent, type Validator } from "./validator.ts";
 
-const UNKNOWN: Fate = { type: "unknown" };
+const UNKNOWN: Fate<Reason> = { type: "unknown" };
 const ABOUT_VALIDATOR: Reason[] = ["busy", "no_quorum", "not_ready"];
 /** After these the entry can never count, whoever has a copy. The other reasons can pass, as when the account is credited. */
 const FINAL: Reason[] = [
@@ -34,10 +34,10 @@ export class Parcel {
 
   constructor(
     readonly entry: Entry,
-    private readonly resolve: (fate: Fate) => void,
+    private readonly resolve: (fate: Fate<Reason>) => void,
   ) {}
 
-  settle(fate: Fate): void {
+  settle(fate: Fate<Reason>): void {
     this.settled = true;
     this.resolve(fate);
   }
@@ -135,7 +135,7 @@ export class Delivery {
     this.askMore(1);
   }
 
-  private hear(validator: Validator, parcel: Parcel, fate: Fate): void {
+  private hear(validator: Validator, parcel: Parcel, fate: Fate<Reason>): void {
     // A validator that loses its quorum says so of entries that are already in a batch too.
     if (fate.type !== "refused" || fate.reason === "no_quorum") {
       untaken.delete(parcel.entry);

@@ -42,6 +42,9 @@ const NO_MARK: Hex = "00".repeat(8);
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
 export const untaken = new WeakSet<Entry>();
 
+/** The bytes of entries that were dated by an old reading of the time, with the check that each must pass before it is first sent. */
+export const dateChecks = new WeakMap<Uint8Array, () => Promise<boolean>>();
+
 /** Whoever can predict it can read a plain or write-only bid. */
 type Random = (size: number) => Uint8Array;
 
@@ -107,7 +110,7 @@ export class Sealer {
     readonly auction: Hex,
     account: string,
     seed: Uint8Array,
-    private readonly clock?: Pick<Clock, "passedMs">,
+    private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "dueCheck">>,
   ) {
     this.#seed = seed;
     this.key = bytesToHex(ed25519.getPublicKey(seed));
@@ -356,6 +359,10 @@ export class Sealer {
       bytes: concatBytes(front, proofAndLink, this.signature(signedPart(slot, proofAndLink))),
     };
     untaken.add(entry);
+    const dateCheck = this.clock?.dueCheck?.();
+    if (dateCheck && headerOf(entry).revision > 0) {
+      dateChecks.set(entry.bytes, dateCheck);
+    }
     return entry;
   }
 

@@ -45,9 +45,10 @@ export type Transport = (
 /** What a transport throws if it is sure that no byte of the request left. */
 export class Unsent extends Error {}
 
-export type Fate =
+export type Fate<Why = Reason | "misdated"> =
   | { type: "acknowledged"; receipt: Receipt; rank: Rank }
-  | { type: "refused"; reason: Reason }
+  /** `misdated` is the client's own reason. It has sent nothing, because this machine's stopwatch had strayed from the validators' time. */
+  | { type: "refused"; reason: Why }
   /**
    * There is no receipt, but the entry may be in the revealed set. An `objection` is why validators turned away every copy
    * that was sent. It can pass, and a copy that was kept is then taken unless the entry is withdrawn.
@@ -144,22 +145,22 @@ export class Validator {
   }
 
   /** Only an acknowledgment is proof. */
-  async send(entry: Entry): Promise<Fate> {
-    return (await this.sendAll([entry]))[0] as Fate;
+  async send(entry: Entry): Promise<Fate<Reason>> {
+    return (await this.sendAll([entry]))[0] as Fate<Reason>;
   }
 
   /** The same for entries of one auction and shard. */
-  sendAll(entries: Entry[], sending: Sending = {}): Promise<Fate[]> {
+  sendAll(entries: Entry[], sending: Sending = {}): Promise<Fate<Reason>[]> {
     const route = sending.withinMs ? `entries?withinMs=${sending.withinMs}` : "entries";
     return this.fates(entries, route, concatBytes(...entries.map(({ bytes }) => bytes)), sending);
   }
 
   /** Asks for the receipt without sending the entry. After the close it waits up to `waitMs` for the cut. */
-  async receipt(entry: Entry, waitMs = 0): Promise<Fate> {
-    return (await this.receipts([entry], waitMs))[0] as Fate;
+  async receipt(entry: Entry, waitMs = 0): Promise<Fate<Reason>> {
+    return (await this.receipts([entry], waitMs))[0] as Fate<Reason>;
   }
 
-  receipts(entries: Entry[], waitMs = 0): Promise<Fate[]> {
+  receipts(entries: Entry[], waitMs = 0): Promise<Fate<Reason>[]> {
     return this.fates(entries, `receipts?waitMs=${waitMs}`, hexToBytes(entries.map(({ slot }) => slot).join("")));
   }
 
@@ -180,7 +181,7 @@ export class Validator {
       onNotice,
     );
     const verified = new Set<Receipt["next"]>();
-    return entries.map((entry, at): Fate => {
+    return entries.map((entry, at): Fate<Reason> => {
       const answer = reply.answers[at];
       if (answer?.type !== "acknowledged" || !wanted(at)) {
         return answer?.type === "refused" ? { type: "refused", reason: answer.reason } : { type: "unknown" };

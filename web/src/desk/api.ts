@@ -201,7 +201,7 @@ const contents = (file: Blob) =>
 async function call<T>(path: string, body?: object, onProgress?: (progress: Progress) => void): Promise<T> {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${token()}`, prefer: "respond-async" },
+    headers: { authorization: `Bearer ${token()}`, prefer: "respond-async", "gavel-given": `${Date.now()}000000` },
     body: body instanceof Blob ? await contents(body) : JSON.stringify(body),
   }).catch((cause) => {
     throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
