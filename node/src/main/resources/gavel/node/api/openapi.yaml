@@ -167,6 +167,10 @@ paths:
       summary: An account's own entries that it does not know, and the time, from its shard, before or after the close
       parameters:
         - $ref: "#/components/parameters/auction"
+        - name: since
+          in: query
+          description: A revision. The entries and the sums leave out the members of sets that have a lower one.
+          schema: {type: integer, format: int64, minimum: 65536, maximum: 1099511627775}
       requestBody:
         required: true
         description: >-
