@@ -6,7 +6,7 @@
 
 **Cause.** Only the command line checked this.
 
-**Fix.** The check has moved into `Exchange.list`. The ledger cannot make it, since it does not keep a cancelled auction's rules.
+**Fix.** The check has moved into `Exchange.list`. The ledger cannot make it, since it does not keep a cancelled auction's rules. So the trader's machine checks too: it carries no bid from a confidential listing into a public one, unless the trader places it anew.
 
 **Cost.** Two more reads for a listing.
 

@@ -105,6 +105,11 @@ final class Carrying {
         String lot = word.id.lot();
         if (view.counts(word) || word.isWithdrawal()) {
             return new Check(Optional.empty(), List.of());
+        } else if (wouldPublish(word)) {
+            return new Check(
+                    Optional.of(
+                            "it was given in a confidential listing, and this one publishes its bids: place it anew if you accept that"),
+                    List.of());
         } else if (word.amount.isEmpty()) {
             return new Check(Optional.of("only the folder that sealed it can read its amount"), List.of());
         }
@@ -113,6 +118,15 @@ final class Carrying {
         planner.setting.unreadEarlier().ifPresent(why -> slips.add(Planner.slip(Slip.Kind.UNREAD, "earlier", why)));
         planner.outOfRange(lot, amount.price(), where).ifPresent(slips::add);
         return new Check(planner.uncovered(lot, amount, planner.depositAfter(word)), slips);
+    }
+
+    /** The exchange's own program lists no such auction, but the trader need not trust that. */
+    private boolean wouldPublish(Word word) {
+        return !word.isWithdrawal() && isConfidential(word.listing) && !isConfidential(view.present());
+    }
+
+    private static boolean isConfidential(Words listing) {
+        return listing.terms().filter(terms -> terms.listing().isConfidential()).isPresent();
     }
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
