@@ -150,7 +150,10 @@ public final class Caller {
     }
 
     void drop() {
-        execute(() -> Tls.drop(channel));
+        execute(() -> {
+            SendBufferMeter.discardOnClose(channel);
+            Tls.drop(channel);
+        });
     }
 
     /** One IPv6 subscriber has at least a whole /64. */

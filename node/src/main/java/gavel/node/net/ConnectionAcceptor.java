@@ -61,6 +61,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     private final ConnectionTable<Caller> httpTable;
 
     private final Quota heldBytes;
+    private final Quota kernelBytes;
     private final SocketWatcher watcher;
     private final SslContext tls;
     private final Function<Caller, ChannelHandler> framed;
@@ -77,6 +78,7 @@ final class ConnectionAcceptor implements AutoCloseable {
         this.table = new ConnectionTable<>(bounds.connections(), Caller::address);
         this.httpTable = new ConnectionTable<>(bounds.httpConnections(), Caller::address);
         this.heldBytes = heldBytes;
+        this.kernelBytes = new Quota(bounds.kernelBytes());
         this.watcher = site.watcher();
         this.framed = framed;
         this.tls = Tls.context(
@@ -112,6 +114,7 @@ final class ConnectionAcceptor implements AutoCloseable {
                 watcher.opened(channel, Optional.empty());
                 channel.pipeline()
                         .addLast(
+                                new SendBufferMeter(caller, kernelBytes),
                                 new StrangerGate(caller, turns),
                                 handler,
                                 new Handshake(caller, ready -> serve(caller, handler, http, ready)));

@@ -55,15 +55,22 @@ public final class HttpsServer implements AutoCloseable {
     /** So that even a small heap has room for the largest reply. */
     private static final long LEAST_HELD_BYTES = 64 << 20;
 
+    /** By default, Linux gives all of TCP an eleventh of the machine's memory. */
+    private static final int HEAP_PARTS_PER_KERNEL = 12;
+
+    /** Enough for a validator's part of 40,000 traders to fetch a standard day's result in one moment. */
+    private static final long LEAST_KERNEL_BYTES = 256 << 20;
+
     /**
      * The bounds on what all clients together can make the server hold.
      *
      * @param unfinished requests that were begun and not sent to their end, even if they have been refused
      * @param heldBytes requests that wait for their replies, and replies that wait for their clients to read
+     * @param kernelBytes replies that the sockets have taken, and their clients have not
      */
-    record Bounds(long connections, long httpConnections, long unfinished, long heldBytes) {
+    record Bounds(long connections, long httpConnections, long unfinished, long heldBytes, long kernelBytes) {
         Bounds(long connections, long unfinished, long heldBytes) {
-            this(connections, connections, unfinished, heldBytes);
+            this(connections, connections, unfinished, heldBytes, LEAST_KERNEL_BYTES);
         }
 
         /** For when the auctions in memory take so much of the heap. */
@@ -73,7 +80,8 @@ public final class HttpsServer implements AutoCloseable {
                     Math.min(mostFiles(), freeBytes / HEAP_BYTES_PER_CONNECTION),
                     freeBytes / HEAP_BYTES_PER_HTTP_CONNECTION,
                     Math.max(Frames.MOST_UNANSWERED, freeBytes / HEAP_BYTES_PER_UNFINISHED),
-                    Math.max(LEAST_HELD_BYTES, freeBytes / HEAP_PARTS_PER_HELD));
+                    Math.max(LEAST_HELD_BYTES, freeBytes / HEAP_PARTS_PER_HELD),
+                    Math.max(LEAST_KERNEL_BYTES, heapBytes / HEAP_PARTS_PER_KERNEL));
         }
     }
 

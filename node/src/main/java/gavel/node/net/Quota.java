@@ -50,6 +50,15 @@ final class Quota {
         add(caller, amount).ifPresent(Caller::drop);
     }
 
+    /** Takes {@code more}, or gives back if it is negative. */
+    void change(Caller caller, long more) {
+        if (more > 0) {
+            take(caller, more);
+        } else if (more < 0) {
+            give(caller, -more);
+        }
+    }
+
     /** Changes the bound, and closes connections until it holds. */
     void resize(long newMost) {
         synchronized (this) {

@@ -100,11 +100,7 @@ final class ReplyQueue {
     }
 
     private void count() {
-        if (heldBytes > countedBytes) {
-            unreadBytes.take(caller, heldBytes - countedBytes);
-        } else if (heldBytes < countedBytes) {
-            unreadBytes.give(caller, countedBytes - heldBytes);
-        }
+        unreadBytes.change(caller, heldBytes - countedBytes);
         countedBytes = heldBytes;
     }
 }

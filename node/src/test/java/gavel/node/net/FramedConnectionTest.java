@@ -4,6 +4,7 @@ import static gavel.node.LocalRoster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.linesOf;
 
 import gavel.client.net.Frames;
 import gavel.core.host.Peer;
@@ -11,6 +12,7 @@ import gavel.node.LocalRoster;
 import gavel.protocol.file.PinnedTrust;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -25,6 +27,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -33,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The frames as a plain TLS socket sees them. */
@@ -157,6 +162,40 @@ class FramedConnectionTest {
             assertThat(Arrays.equals(ask(reader, "/large").body(), LARGE)).isTrue();
         }
         await("the deaf one is closed", () -> server.connections() == 1);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void unreadRepliesHoldNoMoreOfTheKernelsMemoryThanItsBound() throws Exception {
+        long mostBytes = 1 << 20;
+        int deaf = 60;
+        server.close();
+        server = new HttpsServer(site, new HttpsServer.Bounds(2L * deaf, 1, 20, LARGE.length, mostBytes));
+        server.listen(_ -> {}, this::route);
+        SSLSocket idle = connect();
+        ask(idle, Frames.PING);
+        for (int i = 0; i < deaf; i++) {
+            SSLSocket socket = connect();
+            socket.getOutputStream().write(head(1, "/shared", Frames.NO_BODY));
+        }
+        await("all have arrived", () -> arrived.get() == deaf);
+
+        await("some are closed", () -> server.connections() <= deaf);
+        await("their buffers are free", () -> queuedInTheKernel() <= mostBytes);
+        assertThat(server.connections()).isGreaterThan(4);
+        assertThat(ask(idle, Frames.PING).status()).isEqualTo(204);
+    }
+
+    /** By the kernel's own table, which also has the sockets that were closed with bytes unsent. */
+    private long queuedInTheKernel() {
+        String port = ":%04X".formatted(site.endpoint(site.self()).apiPort());
+        return Stream.of(new File("/proc/net/tcp"), new File("/proc/net/tcp6"))
+                .filter(File::exists)
+                .flatMap(table -> linesOf(table, UTF_8).stream())
+                .map(row -> row.strip().split(" +", -1))
+                .filter(columns -> columns[1].endsWith(port))
+                .mapToLong(columns -> Long.parseLong(columns[4], 0, 8, 16))
+                .sum();
     }
 
     @Test

@@ -145,7 +145,7 @@ class IdleStateTest {
     }
 
     private static HttpsServer.Bounds bounds(int httpPlaces, int heldBytes) {
-        return new HttpsServer.Bounds(100, httpPlaces, Frames.MOST_UNANSWERED, heldBytes);
+        return new HttpsServer.Bounds(100, httpPlaces, Frames.MOST_UNANSWERED, heldBytes, Long.MAX_VALUE);
     }
 
     private static String settings(int unknown) {
