@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Published {
     private final CertifiedResult result;
     private @Nullable MerkleTree tree;
-    private @Nullable Summary summary;
+    private volatile @Nullable Summary summary;
 
     Published(CertifiedResult result) {
         this.result = result;
@@ -27,6 +27,10 @@ public final class Published {
             summary = result.result().summary(tree());
         }
         return summary;
+    }
+
+    boolean isHashed() {
+        return summary != null;
     }
 
     public int lots() {

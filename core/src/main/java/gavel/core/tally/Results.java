@@ -62,9 +62,24 @@ public final class Results {
     }
 
     public Optional<Published> published(Digest auction) {
-        return Optional.ofNullable(unsyncedResults.get(auction))
-                .or(() -> recall(auction))
+        return inMemory(auction)
                 .or(() -> RESULTS.get(self.store(), auction).map(Published::new).map(this::remember));
+    }
+
+    /** The same with its tree hashed, so that it is {@link #atHand} until others displace it. */
+    public Optional<Published> load(Digest auction) {
+        Optional<Published> published = published(auction);
+        published.ifPresent(Published::summary);
+        return published;
+    }
+
+    /** The same only if a lot can be proved with no decoding and no hashing. */
+    public Optional<Published> atHand(Digest auction) {
+        return inMemory(auction).filter(Published::isHashed);
+    }
+
+    private Optional<Published> inMemory(Digest auction) {
+        return Optional.ofNullable(unsyncedResults.get(auction)).or(() -> recall(auction));
     }
 
     /**

@@ -154,9 +154,11 @@ final class Access {
                 .map(Auction::listing)
                 .map(Terms::new)
                 .orElseThrow(AuctionRoutes::lacksListing));
-        backend.quickly(
-                request,
-                () -> stored(auction).ifPresentOrElse(step, () -> auctions.onceListed(request, auction, fromLedger)));
+        backend.loads()
+                .run(
+                        request,
+                        () -> stored(auction)
+                                .ifPresentOrElse(step, () -> auctions.onceListed(request, auction, fromLedger)));
     }
 
     /** A new disk gets an auction's rows long before its listing, and the signed rows have salts only if it is confidential. */

@@ -72,14 +72,19 @@ final class AuctionRoutes {
     void listing(Request request) {
         Digest auction = request.auction();
         backend.quicklyAtAnyTime(request, () -> {
-            if (!listings.reply(
-                    request, auction, () -> backend.validator().log().archive().listing(auction))) {
-                // Only the ledger knows whether there is none: the store gets old listings long after a snapshot.
-                onceListed(request, auction, () -> {
-                    throw lacksListing();
-                });
+            if (!listings.replyIfKept(request)) {
+                backend.loads().run(request, () -> loadListing(request, auction));
             }
         });
+    }
+
+    private void loadListing(Request request, Digest auction) {
+        if (!listings.reply(request, () -> backend.validator().log().archive().listing(auction))) {
+            // Only the ledger knows whether there is none: the store gets old listings long after a snapshot.
+            onceListed(request, auction, () -> {
+                throw lacksListing();
+            });
+        }
     }
 
     static Problem lacksListing() {

@@ -44,6 +44,7 @@ final class Backend implements AutoCloseable {
     private final FairQueue slow = readers("api-slow-", 2, NICENESS);
     private final FairQueue bulk = readers("api-bulk-", 2, NICENESS);
     private final FairQueue strangersBulk = readers("api-strangers-", 2, NICENESS);
+    private final Loads loads = new Loads(this, readers("api-loads-", 1, 0), readers("api-past-", 1, NICENESS));
     private final ReadingThread signatures;
     private final BooleanSupplier closeIsNear;
     private volatile boolean recovered;
@@ -72,6 +73,10 @@ final class Backend implements AutoCloseable {
     /** The core's thread, whether or not recovery has ended. */
     FairQueue core() {
         return core;
+    }
+
+    Loads loads() {
+        return loads;
     }
 
     /** Another way to the core's thread, for work that must not wait behind reads. */
@@ -141,7 +146,7 @@ final class Backend implements AutoCloseable {
         });
     }
 
-    /** For a read that is nearly always from memory. */
+    /** For a read from memory. Whatever it finds missing there is for {@link #loads}. */
     void quickly(Request request, Runnable step) {
         onReader(quick, request, step);
     }

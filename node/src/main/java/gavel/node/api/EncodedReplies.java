@@ -14,18 +14,38 @@ final class EncodedReplies {
 
     private final LinkedHashMap<Key, SharedBody> recent = new LinkedHashMap<>(KEPT, 1, true);
 
-    /** Returns false, and sends nothing, if there is no value. */
-    synchronized boolean reply(Request request, Digest auction, Supplier<Optional<?>> value) {
-        Key key = new Key(auction, request.wantsWire());
-        Optional<SharedBody> body = Optional.ofNullable(recent.get(key))
-                .or(() -> value.get().map(request::encode).map(SharedBody::new));
+    /** Returns false, and sends nothing, if the encoding is not in memory. */
+    boolean replyIfKept(Request request) {
+        Optional<SharedBody> body = recall(key(request));
+        body.ifPresent(request::replyShared);
+        return body.isPresent();
+    }
+
+    /** Returns false, and sends nothing, if there is no value. No other reader waits while it is loaded and encoded. */
+    boolean reply(Request request, Supplier<Optional<?>> value) {
+        if (replyIfKept(request)) {
+            return true;
+        }
+        Optional<SharedBody> body = value.get().map(request::encode).map(SharedBody::new);
         body.ifPresent(encoded -> {
-            recent.put(key, encoded);
+            remember(key(request), encoded);
             request.replyShared(encoded);
         });
+        return body.isPresent();
+    }
+
+    private static Key key(Request request) {
+        return new Key(request.auction(), request.wantsWire());
+    }
+
+    private synchronized Optional<SharedBody> recall(Key key) {
+        return Optional.ofNullable(recent.get(key));
+    }
+
+    private synchronized void remember(Key key, SharedBody body) {
+        recent.put(key, body);
         if (recent.size() > KEPT) {
             recent.pollFirstEntry();
         }
-        return body.isPresent();
     }
 }

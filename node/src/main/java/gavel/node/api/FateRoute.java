@@ -47,20 +47,31 @@ final class FateRoute {
         }
         boolean grouped = request.number("grouped", 1).orElse(0) == 1;
         boolean isTheirShard = named.isPresent() || shards == 1;
-        backend.quickly(request, () -> {
+        Runnable look = () -> {
             backend.requireUnarchived(auction);
-            if (backend.validator().results().published(auction).isEmpty()) {
+            if (backend.validator().results().load(auction).isEmpty()) {
                 reply(request, Collections.nCopies(slots.size(), new SlotFate.Unknown()));
             } else {
                 access.viewer(
                         request,
                         maySee -> answer(request, slots, isTheirShard, () -> fates(auction, slots, grouped, maySee)));
             }
-        });
+        };
+        backend.quickly(
+                request,
+                () -> ifResultIsAtHand(
+                        auction,
+                        look,
+                        () -> backend.onCore(request, () -> backend.loads().runFromCore(request, look))));
+    }
+
+    private void ifResultIsAtHand(Digest auction, Runnable step, Runnable otherwise) {
+        backend.validator().results().atHand(auction).ifPresentOrElse(_ -> step.run(), otherwise);
     }
 
     private void answer(Request request, List<Digest> slots, boolean isTheirShard, Supplier<List<SlotFate>> read) {
-        backend.slowly(request, () -> {
+        Digest auction = request.auction();
+        Runnable step = () -> {
             List<SlotFate> fates = read.get();
             List<Digest> absent = IntStream.range(0, slots.size())
                     .filter(i -> fates.get(i) instanceof SlotFate.Excluded)
@@ -72,7 +83,9 @@ final class FateRoute {
                 // The rows are read again in its turn, since the queue counts no bytes.
                 request.on(searches, () -> search(request, absent, read));
             }
-        });
+        };
+        // Readers of other auctions may have displaced the result by now.
+        backend.slowly(request, () -> ifResultIsAtHand(auction, step, () -> backend.inBulk(request, auction, step)));
     }
 
     private void search(Request request, List<Digest> absent, Supplier<List<SlotFate>> read) {

@@ -126,7 +126,12 @@ final class Request {
     }
 
     void on(FairQueue queue, int weight, Runnable step) {
-        boolean queued = queue.offer(caller(), weight, incoming.charge().unlessOver(() -> guard(step)));
+        inTurnOf(caller(), queue, weight, step);
+    }
+
+    /** The same in a turn that it shares with the other requests of {@code sender}. */
+    void inTurnOf(Object sender, FairQueue queue, int weight, Runnable step) {
+        boolean queued = queue.offer(sender, weight, incoming.charge().unlessOver(() -> guard(step)));
         if (!queued) {
             caller().refusedAsBusy();
             fail(Problem.busy(Overload.THREAD_QUEUE, "too many requests are waiting"));

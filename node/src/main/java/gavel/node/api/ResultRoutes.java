@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Results and revealed rows. A reader may wait here for a result, which costs nothing until there is one. */
@@ -39,8 +40,10 @@ final class ResultRoutes {
     }
 
     void result(Request request) {
-        Digest auction = request.auction();
-        await(request, published -> whole.reply(request, auction, () -> Optional.of(published.result())));
+        await(
+                request,
+                () -> whole.replyIfKept(request),
+                published -> whole.reply(request, () -> Optional.of(published.result())));
     }
 
     void lot(Request request) {
@@ -143,25 +146,41 @@ final class ResultRoutes {
 
     /** Answers on a reader's thread once there is a result, or says "not yet" when the request's wait is over. */
     private void await(Request request, Consumer<Published> answer) {
-        Waiter waiter = new Waiter(request.auction(), answer);
-        int waitMs = request.waitMs();
-        backend.quickly(
-                request,
-                () -> results.published(waiter.auction())
-                        .ifPresentOrElse(
-                                answer,
-                                () -> auctions.onceListed(
-                                        request, waiter.auction(), () -> park(request, waiter, waitMs))));
+        BooleanSupplier fromMemory = () -> {
+            Optional<Published> published = results.atHand(request.auction());
+            published.ifPresent(answer);
+            return published.isPresent();
+        };
+        await(request, fromMemory, answer);
     }
 
-    /** On the core's thread, which is also the one that publishes. */
-    private void park(Request request, Waiter waiter, int waitMs) {
+    /** @param fromMemory answers if that takes no load, and says whether it has */
+    private void await(Request request, BooleanSupplier fromMemory, Consumer<Published> answer) {
+        Waiter waiter = new Waiter(request.auction(), answer);
+        int waitMs = request.waitMs();
+        backend.quickly(request, () -> {
+            if (!fromMemory.getAsBoolean()) {
+                auctions.onceListed(request, waiter.auction(), () -> load(request, waiter, waitMs));
+            }
+        });
+    }
+
+    /** On the core's thread. */
+    private void load(Request request, Waiter waiter, int waitMs) {
         AuctionInfo info = auctions.find(waiter.auction().toString());
         if (info.stage() == Stage.CANCELLED) {
             throw new Problem(
                     Problem.Kind.CANCELLED,
                     "the auction was cancelled: " + info.reason().orElseThrow());
         }
+        backend.loads()
+                .runFromCore(
+                        request,
+                        () -> results.load(waiter.auction())
+                                .ifPresentOrElse(waiter.answer(), () -> park(request, waiter, waitMs)));
+    }
+
+    private void park(Request request, Waiter waiter, int waitMs) {
         if (waiting.size() >= MOST_WAITING) {
             throw Problem.busy(Overload.RESULT_READERS, "too many readers are waiting");
         }
@@ -179,16 +198,14 @@ final class ResultRoutes {
     private void wake(Digest auction) {
         waiting.forEach((request, waiter) -> {
             if (waiter.auction().equals(auction)) {
-                look(request, waiter);
+                backend.quickly(request, () -> look(request, waiter));
             }
         });
     }
 
     private void look(Request request, Waiter waiter) {
-        backend.quickly(
-                request,
-                () -> results.published(waiter.auction())
-                        .filter(_ -> waiting.remove(request) != null)
-                        .ifPresent(waiter.answer()));
+        results.published(waiter.auction())
+                .filter(_ -> waiting.remove(request) != null)
+                .ifPresent(waiter.answer());
     }
 }
