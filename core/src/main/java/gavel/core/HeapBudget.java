@@ -31,7 +31,7 @@ final class HeapBudget {
 
     /** Call it often. */
     void apportion(int accounts) {
-        self.heapSpace().apportion(accounts, lots());
+        self.heapSpace().apportion(accounts, lots(), room.heapBytes());
     }
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */

@@ -16,6 +16,7 @@ public abstract class VirtualHost implements Host, Store {
     public long skewNs;
 
     public long heapBytes = Long.MAX_VALUE;
+    public long oldHeapBytes;
 
     final Agenda agenda;
     final NavigableMap<byte[], byte[]> disk;
@@ -49,6 +50,11 @@ public abstract class VirtualHost implements Host, Store {
     @Override
     public long heapBytes() {
         return heapBytes;
+    }
+
+    @Override
+    public long oldHeapBytes() {
+        return oldHeapBytes;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.host.HeapSpace;
 import gavel.core.host.Self;
 import gavel.core.lane.ShardLimits;
 import gavel.crypto.sign.VerifyingKey;
@@ -27,6 +28,7 @@ public final class Allotment {
     private final Supplier<Book> book;
     private final IntToLongFunction committedCents;
     private final IntSupplier free;
+    private final HeapSpace heap;
     private final KeptRoom kept;
     private final Room.Lease lease;
 
@@ -54,6 +56,7 @@ public final class Allotment {
         this.book = book;
         this.committedCents = committedCents;
         this.free = free;
+        this.heap = self.heapSpace();
         this.kept = new KeptRoom(
                 ShardLimits.entriesIn(self.host().heapBytes()),
                 self.cluster().size(),
@@ -124,6 +127,9 @@ public final class Allotment {
     private Optional<Reason> objection(int account, Book.Effect effect, Room.Need need, Room.Supply supply) {
         if (!effect.isCopy() && hasUsedAllowance(account, need.key(), effect.kind())) {
             return Optional.of(Reason.TOO_MANY_BIDS);
+        }
+        if ((effect.kind() == Book.Kind.BID || effect.kind() == Book.Kind.CHANGE) && heap.isFull()) {
+            return Optional.of(Reason.NO_ROOM);
         }
         if (!lease.fits(need, supply)) {
             // A guard's bid may just not be counted yet. This reason goes out only once a quorum has shown otherwise.

@@ -130,6 +130,8 @@ public final class Room {
         }
     }
 
+    private static final int BYTES_PER_KEY = 130;
+
     private final Taken inAll = new Taken();
 
     /** The keys of the large accounts, and all the common room that they have. */
@@ -137,6 +139,12 @@ public final class Room {
 
     private int takenByTheLarge;
     private int takenPastPortions;
+    private int keysInLeases;
+
+    /** What its own records take. */
+    public long heapBytes() {
+        return (long) BYTES_PER_KEY * (keysInLeases + inAll.byKey.size());
+    }
 
     /** One auction's use of the room. */
     final class Lease {
@@ -150,6 +158,7 @@ public final class Room {
 
         /** It takes the room whether or not the entry {@link #fits}, since an earlier boot's entries have it already. */
         void take(Need need, Supply supply) {
+            keysInLeases += here.byKey.containsKey(need.key()) ? 0 : 1;
             mostOfASmallAccount = supply.limit() / PARTS_OF_THE_LAST;
             portion = supply.limit() / PORTIONS;
             Place place = placeFor(need, supply);
@@ -166,6 +175,7 @@ public final class Room {
                     add(key, place, -here.by(key, place));
                 }
             }
+            keysInLeases -= here.byKey.size();
             here.byKey.clear();
         }
 

@@ -23,9 +23,10 @@ import java.util.function.Supplier;
  * {@link PagedRows} of its tables move out as well. journal/flat-storage.md has the figures.
  *
  * <p>It goes by the bytes that the tables say they have taken, since the same number of entries can take very different amounts.
+ * If the heap fills all the same, everything leaves it that can.
  */
 public final class HeapSpace {
-    /** Letting go takes a sync, so it happens in steps of this part. */
+    /** Letting go may take a sync, so it happens in steps of this part. */
     private static final int STEPS = 16;
 
     /** For work in progress, of which a small heap has less. */
@@ -48,10 +49,14 @@ public final class HeapSpace {
     /** Past this no bid is taken. Rows move only as their own table grows, and cells and headers never do. */
     private static final int PERCENT_AT_MOST = 90;
 
+    /** Of the whole heap. The collector looks for old garbage from 80% on, so little of this is garbage for long. */
+    private static final int PERCENT_CROWDED = 85;
+
     /** Tables that are nearly empty take megabytes, which are no reason to refuse a bid. */
     private static final long NEVER_FULL_BYTES = 32 << 20;
 
-    private record Kept(BatchBody body, Supplier<Entries> disk) {
+    /** @param write its number among the batches that were written, or 0 if it was read */
+    private record Kept(BatchBody body, Supplier<Entries> disk, long write) {
         int count() {
             return body.header().count();
         }
@@ -83,11 +88,14 @@ public final class HeapSpace {
     private final Deque<Kept> oldestFirst = new ArrayDeque<>();
     private final Shelf shelf = new Shelf();
     private int entries;
+    private long writes;
+    private long syncedWrites;
 
     /** Forgotten entries, whose slabs those that stay may be keeping in memory. */
     private int forgotten;
 
-    private volatile long ledgerBytes;
+    private volatile long sharedBytes;
+    private volatile boolean isCrowded;
 
     HeapSpace(Host host) {
         this.host = host;
@@ -110,7 +118,7 @@ public final class HeapSpace {
 
     /** All that is counted but the entries themselves. For any thread. */
     public long tableBytes() {
-        long bytes = ledgerBytes;
+        long bytes = sharedBytes;
         for (Tables tables : byAuction.values()) {
             bytes += tables.bytes.get();
         }
@@ -123,24 +131,24 @@ public final class HeapSpace {
     }
 
     /** Gives the entries what the tables and the ledger leave of the heap. Call it often. */
-    public void apportion(int accounts, int lots) {
-        ledgerBytes = (long) BYTES_PER_ACCOUNT * accounts + (long) BYTES_PER_LOT * lots;
+    public void apportion(int accounts, int lots, long otherBytes) {
+        sharedBytes = (long) BYTES_PER_ACCOUNT * accounts + (long) BYTES_PER_LOT * lots + otherBytes;
+        isCrowded = host.oldHeapBytes() > host.heapBytes() / 100 * PERCENT_CROWDED;
         trim();
+        if (syncedWrites < writes && entries > mostEntries() / 2) {
+            // Tables can grow by a heap's worth in the time of one slow sync, and these must then leave at once.
+            leaveAfterSync(List.of());
+        }
     }
 
     /**
      * Takes a batch that has been given to the store.
      *
-     * @param wasRead whether it has just been read from there. A start reads them all in one event, and cannot wait for a sync
+     * @param wasRead whether it has been read from there, and so can leave without a sync
      */
     public void keep(BatchBody body, Supplier<Entries> disk, boolean wasRead) {
-        Kept kept = new Kept(body, disk);
-        if (kept.count() == 0) {
-            return;
-        }
-        if (wasRead && entries + kept.count() > mostEntries()) {
-            body.leaveOn(disk);
-        } else {
+        if (body.header().count() > 0) {
+            Kept kept = new Kept(body, disk, wasRead ? 0 : ++writes);
             oldestFirst.add(kept);
             entries += kept.count();
             trim();
@@ -180,11 +188,12 @@ public final class HeapSpace {
 
     /** How many pages of rows leave the heap for each new one. The second makes room for the cells. */
     public int pagesToMove() {
-        return tableBytes() < part(PERCENT_FOR_ROWS) ? 0 : 2;
+        return tableBytes() < part(PERCENT_FOR_ROWS) && !isCrowded ? 0 : 2;
     }
 
     private int mostEntries() {
-        long bytes = workingBytes(host.heapBytes()) / 4 + Math.max(0, part(PERCENT_WITH_BODIES) - tableBytes());
+        long spareBytes = isCrowded ? 0 : Math.max(0, part(PERCENT_WITH_BODIES) - tableBytes());
+        long bytes = workingBytes(host.heapBytes()) / 4 + spareBytes;
         return Math.clamp(bytes / BYTES_PER_BODY, 0, host.threshold(Threshold.ENTRIES_ON_HEAP));
     }
 
@@ -199,10 +208,25 @@ public final class HeapSpace {
         }
         List<Kept> leaving = new ArrayList<>();
         while (entries > mostEntries - mostEntries / STEPS) {
-            leaving.add(oldestFirst.remove());
-            entries -= leaving.getLast().count();
+            Kept oldest = oldestFirst.remove();
+            entries -= oldest.count();
+            if (oldest.write() <= syncedWrites) {
+                oldest.body().leaveOn(oldest.disk());
+            } else {
+                leaving.add(oldest);
+            }
         }
-        // Only a synced write is sure to be read back.
-        host.store().afterSync(() -> leaving.forEach(kept -> kept.body().leaveOn(kept.disk())));
+        if (!leaving.isEmpty()) {
+            leaveAfterSync(leaving);
+        }
+    }
+
+    /** Only a synced write is sure to be read back. */
+    private void leaveAfterSync(List<Kept> leaving) {
+        long written = writes;
+        host.store().afterSync(() -> {
+            syncedWrites = Math.max(syncedWrites, written);
+            leaving.forEach(kept -> kept.body().leaveOn(kept.disk()));
+        });
     }
 }

@@ -76,6 +76,11 @@ public interface Host {
         return Long.MAX_VALUE;
     }
 
+    /** How much of that has outlived the collections of young objects. It may include garbage. */
+    default long oldHeapBytes() {
+        return 0;
+    }
+
     /** Secure randomness. Jobs may use it too. */
     RandomGenerator random();
 

@@ -213,7 +213,7 @@ public final class Checker implements FirmLanes {
             }
         }
         jobs--;
-        load.broughtBack.forEach((body, disk) -> self.heapSpace().keep(body, disk, false));
+        load.broughtBack.forEach((body, disk) -> self.heapSpace().keep(body, disk, true));
         restampWholeLanes();
         // During bidding the word goes with a tick, in its packet.
         if (awaited.getAsBoolean()) {

@@ -4,6 +4,7 @@ import static gavel.core.host.HeapSpace.workingBytes;
 
 import gavel.core.host.Self;
 import gavel.protocol.close.Cut;
+import gavel.wire.Digest;
 
 /** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
 public final class ShardLimits {
@@ -101,6 +102,11 @@ public final class ShardLimits {
     /** How many more the heap holds at a pinch. A full one has this for any one owner's lanes, if there are 13 or more. */
     public static int slackIn(long heapBytes) {
         return entriesIn(heapBytes) / 16 + (int) (workingBytes(heapBytes) / 4 / HEAP_BYTES_PER_ENTRY);
+    }
+
+    /** The entries whose Merkle trees an auction keeps for repeated receipts. Eight auctions take a quarter of the working memory. */
+    public static long entriesInKeptTrees(long heapBytes) {
+        return workingBytes(heapBytes) / 32 / (2 * Digest.SIZE);
     }
 
     /** They may take half of the working memory. A validator of 21 has about 75 on a standard day, and 110 with a third down. */

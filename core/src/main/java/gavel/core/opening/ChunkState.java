@@ -3,6 +3,7 @@ package gavel.core.opening;
 import gavel.core.message.OpeningMessage.Confirm;
 import gavel.core.message.OpeningMessage.Propose;
 import gavel.core.message.OpeningMessage.Shared;
+import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyCheck;
@@ -47,7 +48,18 @@ final class ChunkState {
     record Offer(Propose proposal, Confirm confirm, Fold fold, Optional<KeyCheck> keyCheck) {}
 
     /** A verified combination. Those who confirmed it can check its keys. */
-    record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {}
+    record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {
+        private static final int BYTES_PER_PROOF = 250;
+
+        /** A boxed position, as each withdrawal has. */
+        private static final int BYTES_PER_SHUT = 20;
+
+        long heapBytes() {
+            return (long) Element.SIZE * combination.claim().elements().size()
+                    + (long) BYTES_PER_PROOF * combination.proofs().size()
+                    + (long) BYTES_PER_SHUT * openable.shut().size();
+        }
+    }
 
     /** All of a check of the keys that can be done without the blinds. */
     record Prepared(KeyCheck check, Quorum members) {}

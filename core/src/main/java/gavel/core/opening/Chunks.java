@@ -6,6 +6,7 @@ import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Open;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
@@ -43,6 +44,7 @@ final class Chunks {
     private final Map<ChunkId, Workings> begun = new HashMap<>();
     private final Map<Integer, Integer> foundByOwner = new HashMap<>();
     private final Deferral deferral;
+    private final PagedRows.Overflow space;
     private List<ChunkState> newlyOpen = new ArrayList<>();
     private @Nullable Heads seen;
     private boolean foundAll;
@@ -54,6 +56,7 @@ final class Chunks {
         this.auction = auction;
         this.lanes = lanes;
         this.turns = turns;
+        this.space = self.heapSpace().of(auction.id());
         this.deferral = new Deferral(self, auction.listing().closeNs());
     }
 
@@ -164,7 +167,10 @@ final class Chunks {
         deferral.remove(state);
         switch (next) {
             case Uncombined _ -> makeDue(state);
-            case Locked _ -> locked.put(state.id, state);
+            case Locked now -> {
+                locked.put(state.id, state);
+                space.count(now.heapBytes());
+            }
             case Open _ -> newlyOpen.add(state);
         }
     }

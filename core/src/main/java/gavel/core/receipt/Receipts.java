@@ -7,6 +7,7 @@ import gavel.core.lane.Held;
 import gavel.core.lane.Lane;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Replica;
+import gavel.core.lane.ShardLimits;
 import gavel.core.message.LaneMessage;
 import gavel.protocol.lane.Acks;
 import gavel.protocol.lane.BatchId;
@@ -114,6 +115,7 @@ public final class Receipts {
     private final Consumer<Held> beforeAsking;
     private final Map<LaneMessage.Height, Wait> waits = new LinkedHashMap<>();
     private final SequencedMap<BatchId, Issued> issued = new LinkedHashMap<>();
+    private int issuedEntries;
     private final Map<Integer, Integer> waitsByOwner = new HashMap<>();
     private final AckCounter counter;
     private final OldQuestions oldQuestions = new OldQuestions();
@@ -290,15 +292,22 @@ public final class Receipts {
         }
     }
 
+    private void remember(BatchId batch, Issued receipts) {
+        if (issued.put(batch, receipts) == null) {
+            issuedEntries += receipts.tree().count();
+        }
+        long mostEntries = ShardLimits.entriesInKeptTrees(self.host().heapBytes());
+        while (issued.size() > ISSUED_REMEMBERED || (issued.size() > 1 && issuedEntries > mostEntries)) {
+            issuedEntries -= issued.pollFirstEntry().getValue().tree().count();
+        }
+    }
+
     private void issue(Wait wait, CertifiedHeader certificate) {
         Own own = wait.own;
         Issued receipts =
                 new Issued(certificate, own == null ? wait.batch.entries().tree() : own.tree());
         close(wait);
-        issued.put(wait.batch.id(), receipts);
-        if (issued.size() > ISSUED_REMEMBERED) {
-            issued.pollFirstEntry();
-        }
+        remember(wait.batch.id(), receipts);
         wait.waiters.forEach(waiter -> acknowledge(waiter.seat(), receipts, waiter.index()));
         self.host().mark(own == null ? Mark.RECEIPTS_FOR_ANOTHER_LANE : Mark.RECEIPTS_FOR_ITS_OWN_LANE);
         if (replica.isCut()) {

@@ -11,6 +11,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.Batch;
+import gavel.protocol.lane.BatchBody;
 import gavel.wire.Digest;
 import java.nio.LongBuffer;
 import java.util.Collections;
@@ -30,7 +31,7 @@ class HeapSpaceTest {
         Batch batch = Batches.first(bid);
         bench.makeFirm(batch, 5);
         bench.host.heapBytes = 0;
-        bench.self.heapSpace().apportion(0, 0);
+        bench.self.heapSpace().apportion(0, 0, 0);
         bench.host.heapBytes = Long.MAX_VALUE;
         bench.run(100);
         assertThat(bench.lanes.heldBatches(0).getFirst().entries())
@@ -72,11 +73,42 @@ class HeapSpaceTest {
     @Test
     void theTablesOfEightAuctionsAndTheLedgerShareOneBudget() {
         host.heapBytes = 32 << 20;
-        space.apportion(10_000, 2_000);
+        space.apportion(10_000, 2_000, 0);
         for (int table = 0; table < 8 * 20; table++) {
             new PagedRows(8, space.of(new Digest(table / 20, 0, 0, 0))).growTo(3_000);
         }
         assertThat(space.tableBytes()).isBetween(host.heapBytes / 4, host.heapBytes / 3);
+    }
+
+    @Test
+    void rowsMoveOutWhileSomethingThatIsNotCountedFillsTheHeap() {
+        host.heapBytes = 1_000 << 20;
+        host.oldHeapBytes = 900 << 20;
+        space.apportion(0, 0, 0);
+        assertThat(space.pagesToMove()).isPositive();
+
+        host.oldHeapBytes = 800 << 20;
+        space.apportion(0, 0, 0);
+        assertThat(space.pagesToMove()).isZero();
+    }
+
+    @Test
+    void aBatchThatIsOnDiskLeavesAtOnceAndOneThatMayNotBeWaitsForTheSync() {
+        Batch batch = Batches.first(Batches.bid(5));
+        BatchBody old = new BatchBody(batch.header(), batch.entries());
+        BatchBody fresh = new BatchBody(batch.header(), batch.entries());
+        host.heapBytes = 2_000;
+        space.keep(old, batch::entries, false);
+        space.apportion(0, 0, 0);
+        host.runMs(100);
+        assertThat(old.bringBack()).isEmpty();
+
+        host.heapBytes = 0;
+        space.keep(fresh, batch::entries, false);
+        assertThat(old.bringBack()).isPresent();
+        assertThat(fresh.bringBack()).isEmpty();
+        host.runMs(100);
+        assertThat(fresh.bringBack()).isPresent();
     }
 
     @Test

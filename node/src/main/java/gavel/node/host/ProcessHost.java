@@ -8,6 +8,9 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.field.Fields;
 import gavel.node.net.Network;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +24,11 @@ import java.util.random.RandomGenerator;
 public final class ProcessHost implements Host {
     /** With the check of its signature and its traffic, a head takes each of a bare quorum 50 µs. */
     private static final int HEADS_PER_CORE_SECOND = 20_000;
+
+    /** The pools of young objects have no usage threshold. */
+    private static final List<MemoryPoolMXBean> OLD_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(it -> it.getType() == MemoryType.HEAP && it.isUsageThresholdSupported())
+            .toList();
 
     private final CoreThread core;
     private final Workers pool;
@@ -115,6 +123,11 @@ public final class ProcessHost implements Host {
     @Override
     public long heapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public long oldHeapBytes() {
+        return OLD_POOLS.stream().mapToLong(old -> old.getUsage().getUsed()).sum();
     }
 
     @Override

@@ -53,6 +53,11 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
+    public long oldHeapBytes() {
+        return host.oldHeapBytes();
+    }
+
+    @Override
     public void doze(int arrivals, Duration longest) {
         host.doze(arrivals, longest);
     }
