@@ -131,7 +131,7 @@ final class HeapBudget {
                 .filter(closeNs -> closeNs <= run.auction().listing().closeNs())
                 .summaryStatistics();
         return notLater.getMin() == run.auction().listing().closeNs()
-                ? ShardLimits.preparedChunksIn(self.host().heapBytes()) / (int) notLater.getCount()
+                ? ShardLimits.preparedChunksIn(self.heapSpace().cacheBytes()) / (int) notLater.getCount()
                 : 0;
     }
 

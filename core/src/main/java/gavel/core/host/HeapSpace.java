@@ -46,7 +46,14 @@ public final class HeapSpace {
     /** The same for the tables alone. The rest is for the tally, the clients and the collector. */
     private static final int PERCENT_FOR_ROWS = 65;
 
-    /** Past this no bid is taken. Rows move only as their own table grows, and cells and headers never do. */
+    /** Rows move only as their own table grows, so the tables may go on growing. The caches then shrink. */
+    private static final int PERCENT_WITH_CACHES = 68;
+
+    private static final int CACHES_SHRINK_BY = 4;
+
+    private static final int PERCENT_FOR_CELLS = 75;
+
+    /** Past this no bid is taken. Batches' headers and combinations never leave the heap. */
     private static final int PERCENT_AT_MOST = 90;
 
     /** Of the whole heap. The collector looks for old garbage from 80% on, so little of this is garbage for long. */
@@ -74,6 +81,11 @@ public final class HeapSpace {
         @Override
         public int pagesToMove() {
             return HeapSpace.this.pagesToMove();
+        }
+
+        @Override
+        public boolean takesCells() {
+            return isPast(PERCENT_FOR_CELLS);
         }
 
         @Override
@@ -188,12 +200,21 @@ public final class HeapSpace {
 
     /** How many pages of rows leave the heap for each new one. The second makes room for the cells. */
     public int pagesToMove() {
-        return tableBytes() < part(PERCENT_FOR_ROWS) && !isCrowded ? 0 : 2;
+        return isPast(PERCENT_FOR_ROWS) ? 2 : 0;
+    }
+
+    /** The working memory of which each cache may now have its part. */
+    public long cacheBytes() {
+        return workingBytes(host.heapBytes()) / (isPast(PERCENT_WITH_CACHES) ? CACHES_SHRINK_BY : 1);
+    }
+
+    private boolean isPast(int percent) {
+        return isCrowded || tableBytes() >= part(percent);
     }
 
     private int mostEntries() {
         long spareBytes = isCrowded ? 0 : Math.max(0, part(PERCENT_WITH_BODIES) - tableBytes());
-        long bytes = workingBytes(host.heapBytes()) / 4 + spareBytes;
+        long bytes = cacheBytes() / 4 + spareBytes;
         return Math.clamp(bytes / BYTES_PER_BODY, 0, host.threshold(Threshold.ENTRIES_ON_HEAP));
     }
 

@@ -105,13 +105,13 @@ public final class ShardLimits {
     }
 
     /** The entries whose Merkle trees an auction keeps for repeated receipts. Eight auctions take a quarter of the working memory. */
-    public static long entriesInKeptTrees(long heapBytes) {
-        return workingBytes(heapBytes) / 32 / (2 * Digest.SIZE);
+    public static long entriesInKeptTrees(long cacheBytes) {
+        return cacheBytes / 32 / (2 * Digest.SIZE);
     }
 
     /** They may take half of the working memory. A validator of 21 has about 75 on a standard day, and 110 with a third down. */
-    public static int preparedChunksIn(long heapBytes) {
-        return (int) (workingBytes(heapBytes) / 2 / PREPARED_CHUNK_BYTES);
+    public static int preparedChunksIn(long cacheBytes) {
+        return (int) (cacheBytes / 2 / PREPARED_CHUNK_BYTES);
     }
 
     /**

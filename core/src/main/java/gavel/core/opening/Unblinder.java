@@ -64,7 +64,7 @@ final class Unblinder {
         this.verifier = new AmountsVerifier(parts, this::open);
         this.checker = new KeyChecker(parts, witnesses, this::open);
         this.onProgress = onProgress;
-        this.mostPrepared = ShardLimits.preparedChunksIn(self.host().heapBytes());
+        this.mostPrepared = ShardLimits.preparedChunksIn(self.heapSpace().cacheBytes());
     }
 
     void prepareAtMost(int chunks) {

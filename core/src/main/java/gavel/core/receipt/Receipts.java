@@ -296,7 +296,7 @@ public final class Receipts {
         if (issued.put(batch, receipts) == null) {
             issuedEntries += receipts.tree().count();
         }
-        long mostEntries = ShardLimits.entriesInKeptTrees(self.host().heapBytes());
+        long mostEntries = ShardLimits.entriesInKeptTrees(self.heapSpace().cacheBytes());
         while (issued.size() > ISSUED_REMEMBERED || (issued.size() > 1 && issuedEntries > mostEntries)) {
             issuedEntries -= issued.pollFirstEntry().getValue().tree().count();
         }

@@ -6,6 +6,7 @@ import static gavel.core.bidding.Batches.first;
 import static gavel.core.bidding.Batches.stamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.host.HeapSpace;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
@@ -23,8 +24,10 @@ class HeapShareTest {
 
     @Test
     void aSmallHeapMakesFewerChunksReady() {
-        assertThat(ShardLimits.preparedChunksIn(2_800L << 20)).isEqualTo(128);
-        assertThat(ShardLimits.preparedChunksIn(100L << 20)).isEqualTo(32);
+        assertThat(ShardLimits.preparedChunksIn(HeapSpace.workingBytes(2_800L << 20)))
+                .isEqualTo(128);
+        assertThat(ShardLimits.preparedChunksIn(HeapSpace.workingBytes(100L << 20)))
+                .isEqualTo(32);
     }
 
     private static int takenWith(int records) {

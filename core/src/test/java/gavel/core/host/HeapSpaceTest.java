@@ -112,6 +112,18 @@ class HeapSpaceTest {
     }
 
     @Test
+    void onceIdleTablesFillTheBudgetTheCachesShrinkAndAnotherTableTakesNothing() {
+        host.heapBytes = 100 << 20;
+        long roomyBytes = space.cacheBytes();
+        space.of(Digest.ZERO).count(40 << 20);
+
+        SlotTable table = new SlotTable(1, 7, space.of(Batches.AUCTION));
+        IntStream.range(0, 5_000).forEach(row -> table.add(new Digest(row, 1, 2, 3)));
+        assertThat(space.tableBytes()).isEqualTo(40 << 20);
+        assertThat(space.cacheBytes()).isLessThan(roomyBytes);
+    }
+
+    @Test
     void aTableKeepsItsRowsAsTheyMoveOut() {
         SlotTable table = new SlotTable(1, 7, space.of(Batches.AUCTION));
         for (int row = 0; row < 10_000; row++) {

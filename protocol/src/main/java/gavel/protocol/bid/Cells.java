@@ -21,32 +21,32 @@ public final class Cells {
     /** A search reads neighbouring cells and nothing else, so a full page costs little time. */
     private static final int MOST_USED = PAGE_CELLS / 8 * 7;
 
+    private static final long[] FREE_PAGE = new long[PAGE_CELLS];
+
     /** Open addressing. A cell is a hash over its number plus one, or 0 if it is free. */
     private static final class Page {
-        final long[] slab;
-        final int first;
+        final LongBuffer cells;
         int used;
 
         /** How many bits above the lowest {@link #PAGE_BITS} its hashes have in common. */
         int depth;
 
         Page(LongBuffer cells, int depth) {
-            this.slab = cells.array();
-            this.first = cells.arrayOffset();
+            this.cells = cells;
             this.depth = depth;
         }
 
-        int at(int place) {
-            return first + (place & (PAGE_CELLS - 1));
+        long get(int place) {
+            return cells.get(place & (PAGE_CELLS - 1));
         }
 
         /** Overwrites the first cell on the new one's way that has this content. */
         void swap(long earlier, long cell) {
             int place = hashIn(cell);
-            while (slab[at(place)] != earlier) {
+            while (get(place) != earlier) {
                 place++;
             }
-            slab[at(place)] = cell;
+            cells.put(place & (PAGE_CELLS - 1), cell);
         }
 
         void add(long cell) {
@@ -55,6 +55,7 @@ public final class Cells {
         }
     }
 
+    private final PagedRows.Overflow overflow;
     private final Slabs slabs;
 
     /** By the bits above a hash's lowest. A page is in as many places as the bits beyond its depth allow. */
@@ -63,9 +64,9 @@ public final class Cells {
     @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
     private long prefetched;
 
-    /** Its pages are counted, but never leave the heap. */
-    public Cells(PagedRows.Overflow counter) {
-        this.slabs = new Slabs(counter);
+    public Cells(PagedRows.Overflow overflow) {
+        this.overflow = overflow;
+        this.slabs = new Slabs(overflow);
     }
 
     /** The number with this hash that passes the test, or {@link #ABSENT}. */
@@ -75,7 +76,7 @@ public final class Cells {
         }
         Page page = pageOf(hash);
         for (int place = hash; ; place++) {
-            long cell = page.slab[page.at(place)];
+            long cell = page.get(place);
             if (cell == 0 || (hashIn(cell) == hash && isIt.test((int) cell - 1))) {
                 return (int) cell - 1;
             }
@@ -85,7 +86,7 @@ public final class Cells {
     /** Takes the number of something that has none here. Senders must not be able to choose the hashes. */
     public void add(int hash, int number) {
         if (pages.length == 0) {
-            pages = new Page[] {new Page(slabs.take(PAGE_CELLS), 0)};
+            pages = new Page[] {newPage(0)};
         }
         while (pageOf(hash).used >= MOST_USED) {
             split(hash);
@@ -108,7 +109,7 @@ public final class Cells {
             long sum = 0;
             for (int hash : hashes) {
                 Page page = pageOf(hash);
-                sum += page.slab[page.at(hash)] + page.slab[page.at(hash + CELLS_IN_A_CACHE_LINE)];
+                sum += page.get(hash) + page.get(hash + CELLS_IN_A_CACHE_LINE);
             }
             prefetched = sum;
         }
@@ -121,18 +122,22 @@ public final class Cells {
             pages = Arrays.copyOf(pages, 2 * bit);
             System.arraycopy(pages, 0, pages, bit, bit);
         }
-        Page high = new Page(slabs.take(PAGE_CELLS), low.depth);
+        Page high = newPage(low.depth);
         for (int place = ((hash >>> PAGE_BITS) & (bit - 1)) | bit; place < pages.length; place += 2 * bit) {
             pages[place] = high;
         }
-        long[] cells = Arrays.copyOfRange(low.slab, low.first, low.first + PAGE_CELLS);
-        Arrays.fill(low.slab, low.first, low.first + PAGE_CELLS, 0);
+        long[] cells = new long[PAGE_CELLS];
+        low.cells.get(0, cells).put(0, FREE_PAGE);
         low.used = 0;
         for (long cell : cells) {
             if (cell != 0) {
                 pageOf(hashIn(cell)).add(cell);
             }
         }
+    }
+
+    private Page newPage(int depth) {
+        return new Page(overflow.takesCells() ? overflow.allocate(PAGE_CELLS) : slabs.take(PAGE_CELLS), depth);
     }
 
     private Page pageOf(int hash) {

@@ -18,6 +18,11 @@ public final class PagedRows {
             return 0;
         }
 
+        /** Whether even new {@link Cells} must go there. They are read at random, so they are the last to. */
+        default boolean takesCells() {
+            return false;
+        }
+
         /** So many zeros. */
         default LongBuffer allocate(int words) {
             return LongBuffer.allocate(words);
