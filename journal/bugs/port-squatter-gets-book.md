@@ -13,6 +13,6 @@ A Unix socket would need no challenge, but would change the address that every p
 
 **Cost.** A connection and a round trip on the loopback for each call. The package needs a desk of 5.0.0.
 
-**Left.** An open page still trusts the port. A browser gives a script no say in which connection a request takes.
+**The page** has [a fix of its own](port-squatter-gets-pages-calls.md), since a browser gives a script no say in which connection a request takes.
 
 **Tests.** `test_nothing_goes_to_a_connection_that_has_not_proved_to_be_the_desks` and `LauncherTest.aFileThatGetsTheDesksAddressIsItsOwnersAlone`.

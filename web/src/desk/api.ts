@@ -1,16 +1,20 @@
 /** The desk's process, which holds the key and does all the sealing and verifying. Money is decimal text. */
 import type { AuctionInfo, Hex, Reason, RowStatus } from "../client/index.ts";
+import { decryptAnswer, encryptRequest, pass } from "./cipher.ts";
 
 export interface Auction {
   id: Hex;
   name: string;
   closeNs: string;
   stage: AuctionInfo["stage"];
+  /** The positions of the lots that the exchange has withdrawn. */
+  withdrawn?: number[];
   reason?: string;
 }
 
 export interface Funds {
-  free: string;
+  /** Less any exposure, and absent if that is not known. */
+  free?: string;
   held: string;
   charged: string;
 }
@@ -182,15 +186,6 @@ export const isSameBid = (one: Pick<Row, "lot" | "line">, other: Pick<Row, "lot"
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));
 
-/** The token comes in the address's fragment, which no request carries, and leaves the address bar at once. */
-function token(): string {
-  if (location.hash) {
-    sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", "/");
-  }
-  return sessionStorage.getItem("token") ?? "";
-}
-
 /** A browser refuses to read a file that has been saved since it was chosen. */
 const contents = (file: Blob) =>
   file.arrayBuffer().catch((cause) => {
@@ -201,14 +196,20 @@ const contents = (file: Blob) =>
 async function call<T>(path: string, body?: object, onProgress?: (progress: Progress) => void): Promise<T> {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
-    headers: { authorization: `Bearer ${token()}`, prefer: "respond-async", "gavel-given": `${Date.now()}000000` },
-    body: body instanceof Blob ? await contents(body) : JSON.stringify(body),
+    headers: { authorization: `Bearer ${pass()}`, prefer: "respond-async", "gavel-given": `${Date.now()}000000` },
+    body:
+      body &&
+      (await encryptRequest(
+        body instanceof Blob ? await contents(body) : new TextEncoder().encode(JSON.stringify(body)),
+      )),
   }).catch((cause) => {
     throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
       cause,
     });
   });
-  const answer = await reply.json();
+  const answer = await decryptAnswer(await reply.arrayBuffer()).then(JSON.parse, (cause) => {
+    throw new Error("Open the whole address that 'gavel desk' printed. It is new at every start.", { cause });
+  });
   if (reply.status === UNDER_WAY) {
     onProgress?.(answer);
     await new Promise((resume) => setTimeout(resume, UNDER_WAY_MS));

@@ -9,6 +9,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.Optional;
 
 /** A JSON reply of the desk's API. */
 record Answer(int status, Object body) {
@@ -35,12 +36,16 @@ record Answer(int status, Object body) {
     }
 
     void send(RoutingContext http) {
+        byte[] json = Json.encode(body);
+        Optional<byte[]> encrypted = PageCipher.of(http).map(page -> page.encryptAnswer(json));
         http.response()
                 .setStatusCode(status)
-                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .putHeader(
+                        HttpHeaders.CONTENT_TYPE,
+                        encrypted.isPresent() ? "application/octet-stream" : "application/json")
                 // Amounts must not reach the browser's disk.
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                 .putHeader("x-content-type-options", "nosniff")
-                .end(Buffer.buffer(Json.encode(body)));
+                .end(Buffer.buffer(encrypted.orElse(json)));
     }
 }

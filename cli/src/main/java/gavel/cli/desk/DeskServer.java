@@ -49,6 +49,7 @@ final class DeskServer implements AutoCloseable {
 
     void addApi(Router router, Supplier<Desk> desk) {
         router.get("/api/proof").handler(gate::prove);
+        router.route().handler(gate::recognisePage);
         // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
         router.get("/api/answers/:ticket").handler(http -> {
             String ticket = Objects.requireNonNull(http.pathParam("ticket"));
@@ -123,8 +124,9 @@ final class DeskServer implements AutoCloseable {
     }
 
     private static byte[] bytes(RoutingContext http) {
-        return Objects.requireNonNullElseGet(http.body().buffer(), Buffer::buffer)
+        byte[] body = Objects.requireNonNullElseGet(http.body().buffer(), Buffer::buffer)
                 .getBytes();
+        return PageCipher.of(http).map(page -> page.decryptRequest(body)).orElse(body);
     }
 
     private static Form form(RoutingContext http) {

@@ -21,11 +21,13 @@ final class Gate {
     private static final String MAC = "HmacSHA256";
 
     private final String token;
+    private final PageCipher page;
 
     Gate() {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         token = HexFormat.of().formatHex(secret);
+        page = new PageCipher(token);
     }
 
     /** The token is in the fragment, which a browser never sends. */
@@ -45,9 +47,20 @@ final class Gate {
         }
     }
 
+    void recognisePage(RoutingContext http) {
+        if (shows(http, page.pass)) {
+            page.useFor(http);
+        }
+        http.next();
+    }
+
     boolean hasToken(RoutingContext http) {
+        return shows(http, token) || PageCipher.of(http).isPresent();
+    }
+
+    private static boolean shows(RoutingContext http, String secret) {
         String shown = Objects.requireNonNullElse(http.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-        return MessageDigest.isEqual(bytes("Bearer " + token), bytes(shown));
+        return MessageDigest.isEqual(bytes("Bearer " + secret), bytes(shown));
     }
 
     void requireToken(RoutingContext http) {
