@@ -197,8 +197,9 @@ components:
         funds: {$ref: "#/components/schemas/Funds"}
         refusal: {type: string}
     Funds:
+      description: What is `free` leaves out the exposure under credit limits. It is missing if the desk cannot read all the bids that make that up.
       type: object
-      required: [free, held, charged]
+      required: [held, charged]
       properties:
         free: {$ref: "#/components/schemas/Money"}
         held: {$ref: "#/components/schemas/Money"}

@@ -2,7 +2,7 @@ import { useMemo } from "preact/hooks";
 import type { Listing, LotResult, ProvedLot, RevealedRow } from "../client/index.ts";
 import { demandCurve } from "../client/verify.ts";
 import { count, money, number, stamp } from "../ui/format.ts";
-import { Notice, Pill, ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
+import { Notice, Pill, ROW_STATUS, Slot, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import type { AuctionProps } from "./auction.tsx";
 import { Nameless } from "./bulletin.tsx";
@@ -15,11 +15,7 @@ import { Plot } from "./plot.tsx";
 import { mayHaveResult, Trouble, useProved } from "./proved.tsx";
 import type { Source } from "./source.ts";
 
-const SLOT_DIGITS = 12;
-
 type Shown = RevealedRow & { outcome: [string, Tone] };
-
-const slotCell = (slot: string) => <code title={slot}>{slot.slice(0, SLOT_DIGITS)}</code>;
 
 const MEGAWATTS: Column<Shown>[] = [
   {
@@ -42,8 +38,8 @@ const columns = ({ cleared }: LotResult): Column<Shown>[] => [
   { heading: "Deposit", numeric: true, minor: true, cell: (row) => money(row.deposit) },
   { heading: "Outcome", cell: (row) => <StatusPill of={row.outcome} /> },
   { heading: "Acknowledged", minor: true, cell: (row) => stamp(row.rank.stampNs) },
-  { heading: "Slot", minor: true, cell: (row) => slotCell(row.slot) },
-  { heading: "Overrides", minor: true, cell: (row) => (row.replaces ? slotCell(row.replaces) : "–") },
+  { heading: "Slot", minor: true, cell: (row) => <Slot of={row.slot} /> },
+  { heading: "Overrides", minor: true, cell: (row) => (row.replaces ? <Slot of={row.replaces} /> : "–") },
 ];
 
 function Revealed({ result, offer, rows }: { result: LotResult; offer: Offer; rows: RevealedRow[] }) {

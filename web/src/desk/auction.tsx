@@ -42,7 +42,7 @@ export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[
 }
 
 /**
- * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again. Every
+ * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again, or lost a lot. Every
  * second question is about the auction that is shown, and the rest are about the other open ones in turn.
  */
 export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
@@ -57,7 +57,8 @@ export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNew
   useEffect(() => {
     const latest = value?.latest;
     const known = auctions.find(({ id }) => id === latest?.id);
-    if (latest && (!known || (latest.stage === "cancelled" && !hasEnded(known)))) {
+    const lostLots = (latest?.withdrawn?.length ?? 0) > (known?.withdrawn?.length ?? 0);
+    if (latest && (!known || lostLots || (latest.stage === "cancelled" && !hasEnded(known)))) {
       onNews();
     }
   }, [value]);

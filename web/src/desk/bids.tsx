@@ -1,6 +1,6 @@
 /** The table of the account's bids in one auction. */
 import { number, stamp } from "../ui/format.ts";
-import { ROW_STATUS, StatusPill, type Tone } from "../ui/parts.tsx";
+import { ROW_STATUS, Slot, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, type Award, type OwnBid, type Statement, stands, waits } from "./api.ts";
 import type { Terms } from "./terms.ts";
@@ -80,6 +80,7 @@ export function Bids({ auction, statement: { bids, earlier }, wasRead, terms, aw
       ),
     },
     { heading: "Receipt", minor: true, cell: (bid) => (bid.rank ? stamp(BigInt(bid.rank.stampNs)) : "–") },
+    { heading: "Slot", minor: true, cell: ({ slot }) => <Slot of={slot} /> },
   ];
   const present = new Set(bids);
   const change: Column<OwnBid> = {

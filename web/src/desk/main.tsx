@@ -31,7 +31,7 @@ const recall = async () => timed(await storedOverview());
 
 function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onChange(): void }) {
   const { auctions, funds, refusal } = seen;
-  const figure = (name: "free" | "held" | "charged") => (funds ? money(cents(funds[name])) : "Not known");
+  const figure = (name: "free" | "held" | "charged") => (funds?.[name] ? money(cents(funds[name])) : "Not known");
   const [auction, choose] = useChoice(auctions, (funds ?? refusal) !== undefined);
   const quorum = useQuorum(auction, auctions, onChange);
   return (

@@ -30,7 +30,7 @@ const NOT_DONE: [Verdict, string, Tone][] = [
   ["left_out", "Left out", "bad"],
   ["waiting", "Kept for the next listing", "wait"],
   ["unconfirmed", "No receipt yet", "wait"],
-  ["passed_over", "Not applied, since a later instruction stands", "wait"],
+  ["passed_over", "Not applied, since that bid was replaced or withdrawn before", "wait"],
 ];
 
 function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
@@ -63,6 +63,9 @@ function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone]
     headline(kind, outcome.auction, rows),
     repeats > 0 && kind === "place" && `Given before, and not placed twice: ${number(repeats)}.`,
     ...troubles.map(({ text }) => text),
+    kind === "place" &&
+      rows.some(({ verdict }) => verdict === "passed_over") &&
+      "To place such a bid afresh, give it a new reference.",
   ];
   return [sentences.filter(Boolean).join("\n"), troubles[0]?.tone ?? "good"];
 }

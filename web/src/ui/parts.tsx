@@ -28,6 +28,10 @@ export function Figures({ figures }: { figures: Record<string, string> }) {
   );
 }
 
+const SLOT_DIGITS = 12;
+
+export const Slot = ({ of }: { of: string }) => <code title={of}>{of.slice(0, SLOT_DIGITS)}</code>;
+
 export const ROW_STATUS: Record<RowStatus, [label: string, tone: Tone]> = {
   won: ["Won", "good"],
   lost: ["Lost", "plain"],

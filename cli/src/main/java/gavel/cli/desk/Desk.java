@@ -9,6 +9,7 @@ import gavel.client.QuorumWatch;
 import gavel.client.Times;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Means;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Plan;
 import gavel.client.trader.Progress;
@@ -17,6 +18,7 @@ import gavel.client.trader.Trader;
 import gavel.node.web.Board;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
@@ -27,7 +29,8 @@ import java.util.stream.Stream;
 
 /** What the page, or a trader's own program, can ask for. Every rule is the {@link Trader}'s, as on the command line. Its methods block. */
 final class Desk {
-    record Funds(Money free, Money held, Money charged) {}
+    /** @param free less any exposure, and empty if that is not known */
+    record Funds(Optional<Money> free, Money held, Money charged) {}
 
     /**
      * The account and the auctions, oldest first, with those from before a handover.
@@ -79,8 +82,11 @@ final class Desk {
         doubt.throwIfRaised();
         past.hear();
         try {
-            Balance balance = trader.account().balance();
-            Funds funds = new Funds(balance.free(), balance.held(), balance.charged());
+            AccountInfo account = trader.account();
+            Balance balance = account.balance();
+            Means means = Means.read(trader, account, auctions);
+            Funds funds =
+                    new Funds(means.free().filter(_ -> means.doubt().isEmpty()), balance.held(), balance.charged());
             return overview(auctions, Optional.of(funds), Optional.empty());
         } catch (ClusterException e) {
             if (!e.isRefusal()) {

@@ -12,8 +12,7 @@ import gavel.client.sheet.Report;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Award;
 import gavel.client.trader.Caveats;
-import gavel.client.trader.Progress;
-import gavel.client.trader.Statement;
+import gavel.client.trader.Means;
 import gavel.client.trader.Trader;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
@@ -23,7 +22,6 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.file.KeyFile;
-import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Product;
 import gavel.wire.Digest;
 import java.nio.file.Path;
@@ -129,25 +127,14 @@ public final class AccountCommand {
             AccountInfo account = trader.countedAccount(doubt());
             requireCurrent(Futures.await(successor));
             Balance balance = account.balance();
-            List<Statement> statements = statements(trader, account);
-            Optional<Money> exposure = statements.stream()
-                    .flatMap(it -> it.exposure().stream())
-                    .reduce((one, other) -> new Money(Math.min(Money.MAX_CENTS, one.cents() + other.cents())));
-            Money free = new Money(Math.max(
-                    0, balance.free().cents() - exposure.orElse(Money.ZERO).cents()));
-            boolean known =
-                    statements.stream().noneMatch(it -> it.caveats().alerts().contains(Caveats.UNKNOWN_EXPOSURE));
-            Funds funds = new Funds(
-                    balance,
-                    Optional.of(free).filter(_ -> known),
-                    exposure.filter(_ -> known),
-                    statements.stream()
-                            .flatMap(it -> it.caveats().excess().stream())
-                            .findFirst());
+            Means means =
+                    Means.read(trader, account, account.admissions().isEmpty() ? List.of() : trader.auctions(doubt()));
+            boolean known = means.free().isPresent();
+            Funds funds = new Funds(balance, means.free(), means.exposure(), means.excess());
             print(funds, out -> {
                 out.println(balance.account() + (balance.suspended() ? " (suspended)" : ""));
                 String line = "  %-18s %18s%n";
-                out.printf(line, "free", known ? free : "not known");
+                out.printf(line, "free", means.free().map(Money::toString).orElse("not known"));
                 out.printf(line, "held as deposits", balance.held());
                 funds.exposure().ifPresent(most -> out.printf(line, "exposure", most));
                 funds.excess().ifPresent(excess -> out.printf(line, "overdrawn by", excess));
@@ -157,9 +144,7 @@ public final class AccountCommand {
                 balance.deposit().ifPresent(flat -> out.printf(line, "flat deposit", flat));
             });
 
-            Optional<String> doubt = statements.stream()
-                    .flatMap(it -> it.caveats().doubt().stream())
-                    .findFirst();
+            Optional<String> doubt = means.doubt();
             doubt.ifPresent(
                     why -> note("The bids could not be read, so these figures may be out of date: " + why + "."));
             if (!known) {
@@ -168,26 +153,9 @@ public final class AccountCommand {
                 return doubt.isPresent() ? Exit.UNAVAILABLE : Exit.OK;
             }
             funds.excess()
-                    .map(exposure.isPresent() || !known ? Caveats::overexposure : Caveats::overdraft)
+                    .map(means.exposure().isPresent() || !known ? Caveats::overexposure : Caveats::overdraft)
                     .ifPresent(this::remark);
             return Exit.FAILED;
-        }
-
-        /**
-         * Those of the auctions where the balance alone cannot tell whether the funds suffice. It shows no exposure, and a waiting
-         * payout's money still serves the auctions listed before it.
-         */
-        private List<Statement> statements(Trader trader, AccountInfo account) {
-            boolean mayExceed =
-                    account.balance().held().compareTo(account.balance().funds()) > 0;
-            return account.admissions().isEmpty()
-                    ? List.of()
-                    : trader.auctions(doubt()).stream()
-                            .filter(auction -> account.admission(auction.id()).isPresent())
-                            .map(trader::bids)
-                            .filter(bids -> mayExceed || bids.listing().market().collateral() == Collateral.LIMIT)
-                            .map(bids -> bids.statement(Progress.NONE))
-                            .toList();
         }
     }
 
