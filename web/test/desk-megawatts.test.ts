@@ -48,6 +48,7 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
     await row(desk, `${megawatts} MW at ${price}.00`, "Sealed").waitFor();
   }
   await see(desk, "Your exposure is 140.00");
+  await desk.getByLabel("Funds").getByText("9,860.00").waitFor();
   assert.doesNotMatch(await text(desk), /Deposit/);
 
   await press(desk, "Change the bid of 9.00 on first");

@@ -1,11 +1,26 @@
 /** The desk sends what the trader last meant and nothing else, while other commands and machines come between. */
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { utimesSync } from "node:fs";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
 import { after, afterEach, before, test } from "node:test";
 import { type Entry, type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Market } from "./market.ts";
-import { button, change, NEW_AMOUNTS, NEW_BIDS, press, row, see, type, upload, WITHDRAWALS } from "./pages.ts";
+import {
+  button,
+  change,
+  NEW_AMOUNTS,
+  NEW_BIDS,
+  press,
+  row,
+  see,
+  type,
+  upload,
+  WITHDRAWALS,
+  withdraw,
+} from "./pages.ts";
 
 const LOTS = ["north", "south", "east", "west"].map((lot) => `${lot},1000,5000,100,4000`);
 
@@ -107,6 +122,27 @@ test("an open desk shows within seconds what another machine does, in its dialog
   await see(desk, "The withdrawal of 1,210.00 on north");
 });
 
+test("an open desk shows within seconds that the exchange has withdrawn a lot", async () => {
+  const { desk } = await deskWith("shrunk", "north,2800");
+  await market.gavel("exchange", "withdraw-lots", "shrunk", "north");
+  // The page's own reads are at least 45 s apart.
+  await row(desk, "north", "Not counted").waitFor({ timeout: 30_000 });
+});
+
+test("the advice for a withdrawn bid that is typed again, and for a row that fits two bids, can be followed", async () => {
+  const { auction, desk } = await deskWith("advised", "north,2800", "south,1400", "south,1500");
+  await withdraw(desk, "north");
+  await see(desk, "verified receipt");
+  await type(desk, "north", "2800");
+  await press(desk, "Seal and send 1 bid");
+  await see(desk, "give it a new reference");
+  const slot = await row(desk, "south", "1,500.00").locator("code").innerText();
+  await upload(desk, market.file("slots.csv", ["lot,amount,slot", `south,1450,${slot}`]), NEW_AMOUNTS);
+  await press(desk, "Re-price 1 bid");
+  await see(desk, "The replacement at 1,450.00");
+  assert.deepEqual(await standing(auction), ["south 1400.00", "south 1450.00"]);
+});
+
 test("a file that was saved again after it was chosen is not blamed on the desk", async () => {
   const { desk } = await deskWith("edited", "south,1400");
   await desk.getByLabel("Drop a CSV").setInputFiles(bids("north,4400"));
@@ -140,6 +176,28 @@ test("'I mean it' for a price does not cover a bid that another machine has plac
   await desk.getByLabel("I want both to stand").check();
   await press(desk, "Seal and send 1 bid");
   await see(desk, "verified receipt: 1 of 1 bid");
+});
+
+test("whoever has a stopped desk's port gets no token or amount from an open page, and is not believed", async (t) => {
+  const auction = await market.list("stopped", "+1h", LOTS);
+  listed.push("stopped");
+  const folder = market.bareKey("hydro");
+  const stopped = new URL(await market.desk(folder));
+  const desk = await market.openAt(auction, stopped.href);
+  await market.killDesk(folder);
+  let heard = "";
+  const squatter = createServer(async (request, reply) => {
+    const body = await buffer(request);
+    heard += `${request.url} ${request.rawHeaders} ${body}\n`;
+    reply.writeHead(400).end(JSON.stringify({ detail: "Forged" }));
+  }).listen(Number(stopped.port), stopped.hostname);
+  t.after(() => squatter.close().closeAllConnections());
+  await once(squatter, "listening");
+  await type(desk, "north", "1234.56");
+  const answer = await desk.locator(".answer").innerText();
+  assert.match(heard, /\/plan /);
+  assert.ok(!heard.includes("1234.56") && !heard.includes(stopped.hash.slice(1)));
+  assert.match(answer, /^Open the whole address/);
 });
 
 /** Validators take bids that exceed the funds together only if each gets one before it has heard of the others. */
