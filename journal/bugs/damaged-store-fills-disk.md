@@ -11,4 +11,6 @@ The manual says to delete the damaged folder once the process is ready, and the 
 
 ## The test
 
-There is none, since showing it takes a small file system, and so root.
+`StoreTest.aDamagedStoreRefillsInLittleMoreThanTheRoomThatItHad`, which is expected to fail. It counts bytes, since a small file system would take root.
+
+Deleting the damaged store would pass it, but a false alarm at many validators at once would then destroy every copy.

@@ -1,5 +1,6 @@
 package gavel.cli.validator;
 
+import static gavel.cli.Eventually.eventually;
 import static gavel.cli.validator.ReleasesTest.CLUSTER;
 import static gavel.cli.validator.ReleasesTest.CONFIGS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -16,6 +17,7 @@ import gavel.rehearsal.cluster.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives beside damage and refills that were cut short. All three stores have archived monday and hold tuesday. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -135,6 +138,22 @@ class ArchivesTest {
         admin.refused(ARCHIVE + CONFIGS[0], 2, "holds the data of validator 2");
         admin.refused(UNARCHIVE + file, 2, "holds the data of validator 2");
         assertThat(file).hasBinaryContent(own);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the rows name the winners of a divisible lot", withExceptions = AssertionError.class)
+    void whoWasChargedForMegawattsIsStillToldOnceTheyAreArchived() throws Exception {
+        admin.start(CONFIGS);
+        Files.writeString(folder.resolve("lots.csv"), "lot,quantity,deposit\ncable,100,20\n");
+        admin.ok("exchange list @lots.csv --name power --close +1h" + ReleasesTest.EXCHANGE);
+        admin.ok("bid place cable 1 --quantity 5 --auction power" + ReleasesTest.ANNA);
+        admin.restartAt(Instant.now().plus(Duration.ofHours(2)), CONFIGS);
+        String settlement = "exchange settlement --csv --auction power" + CLUSTER;
+        String before = admin.ok(settlement);
+        for (String config : CONFIGS) {
+            eventually(() -> assertThat(admin.ok(ARCHIVE + config)).contains("power"));
+        }
+        assertThat(admin.gavel(settlement).text()).as("after archiving").isEqualTo(before);
     }
 
     @Test

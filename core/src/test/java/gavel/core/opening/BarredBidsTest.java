@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The day's only bidder is barred after most of its bids have been combined. */
 class BarredBidsTest {
@@ -49,6 +50,17 @@ class BarredBidsTest {
                     .forEach(member -> old.forEach(sent -> member.opening.onMessage(new Peer(2, 0), sent.message())));
         }
         assertOnlyTheReservesOpen();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the tally leaves a withdrawn lot out", withExceptions = AssertionError.class)
+    void norAreTheBidsOnAWithdrawnLot() {
+        all.order(new Instruction.WithdrawLots(DAY.id, List.of(0, 1)));
+        all.agenda.runFor(Day.CLOSE);
+        all.close();
+        all.agenda.runFor(ofSeconds(2));
+        assertThat(all.member(1).opening.opened().orElseThrow().amounts(Day.BUSY))
+                .containsOnly(Amounts.UNOPENABLE);
     }
 
     private List<Sent> combineAhead() {

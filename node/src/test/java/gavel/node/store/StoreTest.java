@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
@@ -149,6 +151,16 @@ class StoreTest {
                     .isInstanceOfSatisfying(
                             StoreException.class, e -> assertThat(e.damage()).isFalse());
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the damaged store stays whole beside the new one", withExceptions = AssertionError.class)
+    void aDamagedStoreRefillsInLittleMoreThanTheRoomThatItHad() throws Exception {
+        fill();
+        long hadBytes = PathUtils.sizeOfDirectory(data.path());
+        Files.delete(file("CURRENT"));
+        fill();
+        assertThat(PathUtils.sizeOfDirectory(data.path())).isLessThan(hadBytes * 3 / 2);
     }
 
     @Test
