@@ -334,3 +334,25 @@ test("one holder in a quorum is enough, a liar adds nothing, and no receipt mean
     [[1, 50n, 1, "unconfirmed"]],
   );
 });
+
+test("a line keeps its bid's reference through a new price, and not past the bid's end", () => {
+  const named = sealerAt(NOW_MS).bid({ ...DRAFT, reference: "a" });
+  const keeps = (
+    reprice: (sealer: gavel.Sealer) => gavel.Entry | undefined,
+    before?: (sealer: gavel.Sealer) => void,
+  ) => {
+    const sealer = sealerAt(NOW_MS + HOUR_MS);
+    sealer.see(named);
+    before?.(sealer);
+    return headerOf(reprice(sealer) as gavel.Entry).mark === headerOf(named).mark;
+  };
+  const bid = (sealer: gavel.Sealer) => sealer.bid(DRAFT);
+
+  assert.ok(keeps(bid));
+  assert.ok(keeps(bid, bid));
+  assert.ok(keeps((sealer) => sealer.book([DRAFT]).members[0]));
+  assert.ok(!keeps((sealer) => sealer.book([{ ...DRAFT, line: undefined }]).members[0]));
+  assert.ok(!keeps((sealer) => sealer.bid({ ...DRAFT, reference: "" })));
+  assert.ok(!keeps(bid, (sealer) => sealer.withdrawal(DRAFT)));
+  assert.ok(!keeps(bid, (sealer) => sealer.book([{ ...DRAFT, line: 2 }])));
+});

@@ -53,7 +53,7 @@ export interface Place {
   /** The lot's position in the listing. */
   lot: number;
   line: Line;
-  /** The trader's own name for the bid, by which the command line finds it. */
+  /** The trader's own name for the bid, by which the command line finds it. Left out, it is that of the line's bid, if the sealer has seen one. */
   reference?: string;
 }
 
@@ -71,6 +71,8 @@ export interface Draft extends Omit<Place, "line"> {
   /** Whether to seal it so that not even the account's key can read it before the close. */
   writeOnly?: boolean;
 }
+
+type Noted = Pick<Header, "lot" | "line" | "revision" | "sweeps" | "mark" | "withdrawal">;
 
 type Member = Place & Pick<Draft, "amountCents" | "megawatts" | "depositCents">;
 
@@ -103,6 +105,8 @@ export class Sealer {
   private readonly plain = new Map<Hex, Place>();
   /** The highest revision that it has sealed or seen on each line and lot, and of the sweeps of each lot and of all. */
   private readonly revisions = new Map<string, number>();
+  /** By line, the mark of the bid that has that revision. */
+  private readonly marks = new Map<string, Hex>();
 
   /** @param clock from `Client.clock`. Without one it seals only plain bids */
   constructor(
@@ -158,7 +162,12 @@ export class Sealer {
     const members = bids.map((bid) => {
       const number = 1 + (counts.get(bid.lot) ?? 0);
       counts.set(bid.lot, number);
-      return { ...bid, line: bid.line ?? number };
+      // A row's position does not make it the bid that was there.
+      return {
+        ...bid,
+        line: bid.line ?? number,
+        reference: bid.reference ?? (bid.line === undefined ? "" : undefined),
+      };
     });
     // A commit needs a member.
     return this.sealSet(
@@ -236,9 +245,13 @@ export class Sealer {
   }
 
   private note(
-    { lot, line, revision, sweeps }: Pick<Header, "lot" | "line" | "revision" | "sweeps">,
+    { lot, line, revision, sweeps, mark, withdrawal }: Noted,
     names = [lineId({ lot, line }), "any", `any ${lot}`, ...(sweeps ? [`sweep ${lot}`] : [])],
   ): void {
+    const id = lineId({ lot, line });
+    if (names.includes(id) && revision >= (this.revisions.get(id) ?? 0)) {
+      this.marks.set(id, withdrawal ? NO_MARK : mark);
+    }
     for (const name of names) {
       this.revisions.set(name, Math.max(revision, this.revisions.get(name) ?? 0));
     }
@@ -274,11 +287,19 @@ export class Sealer {
 
   private placeOf(given: Place | Entry): { lot: number; line: Line; mark: Hex } {
     if (typeof given === "object" && !("bytes" in given)) {
-      return { lot: given.lot, line: given.line, mark: this.mark(given.lot, given.reference ?? "") };
+      const { lot, line, reference } = given;
+      return { lot, line, mark: reference === undefined ? this.markOn(given) : this.mark(lot, reference) };
     }
     this.see(given);
     const { lot, line, mark } = headerOf(given);
     return { lot, line, mark };
+  }
+
+  /** That of the bid which the line is known to have. */
+  private markOn(place: Place): Hex {
+    const revision = (name: string) => this.revisions.get(name) ?? 0;
+    const isSwept = Math.max(revision("sweep"), revision(`sweep ${place.lot}`)) > revision(lineId(place));
+    return isSwept ? NO_MARK : (this.marks.get(lineId(place)) ?? NO_MARK);
   }
 
   private nextRevision(place: Place, above = lineId(place)): number {
