@@ -41,6 +41,10 @@ public final class Served implements AutoCloseable {
         address = printed.join();
     }
 
+    public URI address() {
+        return address;
+    }
+
     public HttpResponse<String> get(String path) throws IOException, InterruptedException {
         return http.send(request(path).build(), HttpResponse.BodyHandlers.ofString());
     }

@@ -21,6 +21,8 @@ enum Feature {
     LINES,
     SLOTS,
     BOOKS,
+    /** The trader gives no single bid or change. A history always has this if it may. */
+    ONLY_BOOKS,
     DEPOSITS,
     TWO_MACHINES,
     BACKUPS(Step.Event.BACKUP),
@@ -61,7 +63,7 @@ enum Feature {
     /** From their names, as in "books two_machines", or from "all". */
     static Set<Feature> parse(String names) {
         return names.equals("all")
-                ? EnumSet.allOf(Feature.class)
+                ? EnumSet.complementOf(EnumSet.of(ONLY_BOOKS))
                 : Stream.of(names.toUpperCase(Locale.ROOT).split("[ ,]+"))
                         .map(Feature::valueOf)
                         .collect(Collectors.toSet());

@@ -72,4 +72,25 @@ class FormerLimitsTest {
                 stands nothing
                 """);
     }
+
+    @Test
+    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
+    void aBookEndsAPlainBidThatNoReadHasShown() {
+        check("""
+                other sealer held> add north 90
+                main> set north 30
+                arrive
+                stands north 30
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
+    void aProgramsWithdrawalOfALotEndsAPlainBid() {
+        check("""
+                other sealer> add north 90
+                other sealer> withdraw north
+                stands nothing
+                """);
+    }
 }

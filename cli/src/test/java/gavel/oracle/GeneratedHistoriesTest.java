@@ -15,8 +15,8 @@ class GeneratedHistoriesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "references two_machines backups postponements",
-                "references two_machines lost_receipts",
+                "references two_machines backups postponements lost_receipts",
+                "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
             })
     void theTraderPaysWhatItMeant(String features) {
         check(Oracle.MONEY, features);

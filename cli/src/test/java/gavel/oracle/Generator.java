@@ -54,7 +54,7 @@ final class Generator {
         random = new SplittableRandom(seed);
         features = allowed.stream()
                 .sorted()
-                .filter(_ -> chance(allowed.size() > 12 ? 45 : 75))
+                .filter(feature -> feature == Feature.ONLY_BOOKS || chance(allowed.size() > 12 ? 45 : 75))
                 .collect(Collectors.toSet());
         lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), Row.LOTS)) : List.of(Row.WHOLE);
     }
@@ -121,6 +121,9 @@ final class Generator {
         }
         if (wasPostponed && chance(25)) {
             return Verb.AGAIN;
+        }
+        if (features.contains(Feature.ONLY_BOOKS)) {
+            return chance(80) ? Verb.SET : pick(List.of(Verb.LIST, Verb.RESEND));
         }
         if (stated.isEmpty() || chance(33)) {
             return has(Feature.SEVERAL, 25) ? Verb.ADD : Verb.PLACE;

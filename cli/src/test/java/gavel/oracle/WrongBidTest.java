@@ -1,7 +1,10 @@
 package gavel.oracle;
 
 import static gavel.oracle.Transcript.check;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Played;
+import gavel.oracle.history.Shown;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -37,7 +40,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a withdrawn lot is taken for a bar", withExceptions = AssertionError.class)
     void aLotThatIsListedAgainRevivesNoWithdrawnBid() {
         check("""
                 main> place north 40
@@ -237,5 +239,49 @@ class WrongBidTest {
                 main> resend
                 main> list
                 """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the tally takes an entry with no mark for another bid",
+            withExceptions = AssertionError.class)
+    void aProgramThatRepricesALineWithoutAReadKeepsItsReference() {
+        check("""
+                main> place north 30 a
+                other sealer> place north 90 #1
+                main outage> replace north 20 a
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its line still counts as a second bid", withExceptions = AssertionError.class)
+    void aWithdrawalThatIsNotYetDatedMakesNoNameAmbiguous() {
+        check("""
+                main> add north 20 a
+                main unread> withdraw north a
+                main> place north 30
+                main> replace north 40
+                """);
+    }
+
+    /** Whether a lot's withdrawal ends a plain bid is for {@link FormerLimitsTest}. Either way, the list must agree with the tally. */
+    @Test
+    void aPlainBidBeneathALapsedChangeIsListedAsTheTallyHasIt() {
+        Played list = Oracle.play(Transcript.steps("""
+                other sealer> add north 90
+                main> list
+                other sealer> withdraw north
+                main outage> replace north 20
+                other sealer> withdraw north
+                main> resend
+                main> list
+                """)).getLast();
+        assertThat(list.answer().bids())
+                .filteredOn(bid -> bid.state() != Shown.State.ENDED)
+                .map(Shown::slot)
+                .isEqualTo(
+                        list.standing().orElseThrow().stream().map(Shown::slot).toList());
     }
 }

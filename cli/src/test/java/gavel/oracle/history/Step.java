@@ -20,6 +20,8 @@ public sealed interface Step {
         FILE,
         /** A program that stays up. So do the rest. */
         JAVA,
+        /** A program that seals one entry itself, and reads nothing. */
+        SEALER,
         DESK,
         PYTHON,
         TYPESCRIPT

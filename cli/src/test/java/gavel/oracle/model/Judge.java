@@ -266,7 +266,10 @@ public final class Judge {
                     keep(lot, counts.negate());
                 }
             } else if (terms.allow(instruction.command)
-                    && (!warns || (instruction.resent && !withoutTheTime.contains(instruction.command.machine())))) {
+                    && (!warns
+                            || (instruction.resent
+                                    && !terms.hasVoidBids()
+                                    && !withoutTheTime.contains(instruction.command.machine())))) {
                 keep(lot, counts);
             }
         }

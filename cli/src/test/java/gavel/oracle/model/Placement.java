@@ -93,11 +93,11 @@ record Placement(Given given, Row row) {
         return row.line() > 0 || (corrects && (given.mayMiss(other) || other.is(Bid.Trait.WAITING)));
     }
 
-    /** A file may list the other bid by words that it once had. */
+    /** A file may list the other bid by words that it once had, or correct a waiting one in another row. */
     private boolean mayJoin(Lot lot, Bid bid, Bid other) {
         return !needsConsent(other)
                 || (given.command().on(row.lot()).size() > 1
-                        && lot.past().stream().anyMatch(this::isListed))
+                        && (other.is(Bid.Trait.WAITING) || lot.past().stream().anyMatch(this::isListed)))
                 || (given.mayMiss(other) && !(bid.is(Bid.Trait.SOLE) && other.is(Bid.Trait.SOLE)));
     }
 

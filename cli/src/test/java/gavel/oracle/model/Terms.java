@@ -46,6 +46,10 @@ final class Terms {
         return postponed;
     }
 
+    boolean hasVoidBids() {
+        return hasVoidBids;
+    }
+
     boolean isOpen() {
         return !cancelled && !closed && !suspended;
     }

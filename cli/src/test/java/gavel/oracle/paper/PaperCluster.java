@@ -1,7 +1,6 @@
 package gavel.oracle.paper;
 
 import gavel.client.net.Reply;
-import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.oracle.history.Shown;
 import gavel.oracle.play.Performance;
@@ -52,7 +51,7 @@ final class PaperCluster {
     private final Ledger ledger = new Ledger(cluster);
     private final LongSupplier nowNs;
     private final SequencedMap<Digest, PaperLane> lanes = new LinkedHashMap<>();
-    private final Map<VerifyingKey, SigningKey> keys = new HashMap<>();
+
     private final Map<Digest, SlotFate> fates = new HashMap<>();
     private final List<ProvedLot> results = new ArrayList<>();
 
@@ -61,10 +60,6 @@ final class PaperCluster {
 
     PaperCluster(LongSupplier nowNs) {
         this.nowNs = nowNs;
-    }
-
-    void learn(SigningKey key) {
-        keys.put(key.verifyingKey(), key);
     }
 
     void order(Instruction instruction) {
@@ -115,7 +110,7 @@ final class PaperCluster {
             case "one of accounts" ->
                 unlessRevoked(Pass.parse(asked.pass().orElseThrow()).key(), this::accountInfo);
             case "listing" -> ok(lanes.get(asked.auction()).auction().listing());
-            case "entries" -> ok(lanes.get(asked.auction()).take(asked.entries(), keys::get, now));
+            case "entries" -> ok(lanes.get(asked.auction()).take(asked.entries(), now));
             case "receipts" -> ok(lanes.get(asked.auction()).receipts(asked.slots()));
             case "account-entries" -> {
                 EntryQuestion question = Wire.decode(EntryQuestion.class, asked.body());

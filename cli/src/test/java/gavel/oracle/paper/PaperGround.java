@@ -53,7 +53,7 @@ final class PaperGround implements Ground {
 
     @Override
     public void order(Instruction instruction, SigningKey tradersKey) {
-        cluster.learn(tradersKey);
+
         cluster.order(instruction);
     }
 

@@ -1,9 +1,7 @@
 package gavel.oracle.paper;
 
-import gavel.crypto.sign.SigningKey;
-import gavel.crypto.sign.VerifyingKey;
-import gavel.oracle.history.Ask;
 import gavel.oracle.history.Shown;
+import gavel.oracle.play.Ground;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Reason;
@@ -11,7 +9,6 @@ import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.CheckedBatch;
@@ -31,7 +28,6 @@ import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Revealed;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Standings;
-import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,13 +63,12 @@ final class PaperLane {
         return auction;
     }
 
-    /** @param keys the account's, which read its amounts in place of an opening */
-    Answers take(Entries entries, Function<VerifyingKey, SigningKey> keys, long nowNs) {
+    Answers take(Entries entries, long nowNs) {
         Map<Digest, Entries> bySlot = new LinkedHashMap<>();
         IntStream.range(0, entries.count()).forEach(i -> bySlot.put(entries.slot(auction.id(), 0, i), entries.only(i)));
         bySlot.forEach((slot, entry) -> {
             if (!batches.containsKey(slot) && refusal(entry).isEmpty()) {
-                add(slot, entry, keys.apply(entry.key(0)), nowNs + batches.size());
+                add(slot, entry, nowNs + batches.size());
             }
         });
         return answers(List.copyOf(bySlot.keySet()), slot -> refusal(bySlot.get(slot)));
@@ -101,11 +96,9 @@ final class PaperLane {
             return List.of();
         }
         Tallied tallied = tally();
-        return tallied.pages()
-                .flatMap(page -> page.rows(tallied.result.lots().get(page.page().lot())).stream())
-                .filter(row -> row.status() == Status.WON || row.status() == Status.LOST)
-                .map(this::shown)
-                .toList();
+        Stream<RevealedRow> rows = tallied.pages()
+                .flatMap(page -> page.rows(tallied.result.lots().get(page.page().lot())).stream());
+        return Ground.competing(rows, this::entry);
     }
 
     Tallied tally() {
@@ -127,14 +120,6 @@ final class PaperLane {
         }
     }
 
-    private Shown shown(RevealedRow row) {
-        Ask ask = new Ask(
-                (int) (row.amount().orElseThrow().cents() / 100),
-                row.megawatts().map(RevealedRow.Megawatts::quantity).orElse(0));
-        int line = Shown.line(entry(row.slot()).line(0, row.slot()).toString());
-        return new Shown(row.lot(), ask, line, Shown.State.STANDS, row.slot().toString());
-    }
-
     private Optional<Reason> refusal(Entries entry) {
         if (auction.stage() != Stage.OPEN) {
             return Optional.of(auction.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED);
@@ -149,7 +134,7 @@ final class PaperLane {
         };
     }
 
-    private void add(Digest slot, Entries entry, SigningKey key, long stampNs) {
+    private void add(Digest slot, Entries entry, long stampNs) {
         int before = batches.size();
         BatchHeader header = new BatchHeader(
                 auction.id(),
@@ -168,7 +153,7 @@ final class PaperLane {
                         .getFirst());
         ReceiptHeader receipt = ReceiptHeader.acknowledging(header, Digest.ZERO, stampNs);
         receipts.put(slot, new CertifiedHeader(receipt, signers.certify(receipt.digest())));
-        contents.addAll(new Sealer(signers.cluster, auction.id()).read(key, entry));
+        contents.add(signers.open(auction.id(), entry));
     }
 
     private Answers answers(List<Digest> slots, Function<Digest, Optional<Reason>> refusal) {

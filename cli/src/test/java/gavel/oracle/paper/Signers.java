@@ -1,9 +1,13 @@
 package gavel.oracle.paper;
 
 import gavel.crypto.dkg.Ceremony;
+import gavel.crypto.group.Group;
+import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
+import gavel.protocol.bid.Content;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
@@ -21,6 +25,7 @@ final class Signers {
     final Cluster cluster;
     final SigningKey exchange;
     private final List<SigningKey> keys;
+    private final Scalar wholeKey;
 
     Signers() {
         SplittableRandom random = new SplittableRandom(1);
@@ -34,11 +39,23 @@ final class Signers {
                         List.of(new Roster.Endpoint("v" + i + ".invalid", 1, 2))))
                 .toList();
         Roster roster = new Roster("paper", 1, QUORUM, 1, exchange.verifyingKey(), members);
-        cluster = new Cluster(
-                roster,
-                Ceremony.runInMemory(roster.id(), QUORUM, keys, random)
-                        .getFirst()
-                        .key());
+        var ceremony = Ceremony.runInMemory(roster.id(), QUORUM, keys, random);
+        cluster = new Cluster(roster, ceremony.getFirst().key());
+        // The shares lie on a line, whose value at 0 is the key.
+        Scalar first = ceremony.get(0).share().secret();
+        wholeKey = first.add(first).subtract(ceremony.get(1).share().secret());
+    }
+
+    Content open(Digest auction, Entries entry) {
+        return entry.isSealed(0)
+                ? entry.open(
+                        auction,
+                        0,
+                        Group.standard()
+                                .decode(entry.ciphertext(0).u().bytes())
+                                .multiply(wholeKey)
+                                .element())
+                : Content.NONE;
     }
 
     Certificate certify(Digest statement) {

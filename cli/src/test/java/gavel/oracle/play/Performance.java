@@ -33,7 +33,7 @@ public final class Performance {
     /** Of both the account and the auction. */
     public static final String NAME = "hydro";
 
-    private static final int DEPOSIT = 10_000;
+    static final int DEPOSIT = 10_000;
     private static final int FUNDS = 10_000_000;
     private static final int NARROW_RANGE = 35;
 

@@ -8,12 +8,12 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** A folder that lasts for one history, since a long run would fill the disk before its test ended. */
-record Scratch(Path path) implements AutoCloseable {
+public record Scratch(Path path) implements AutoCloseable {
     private interface Visit {
         void to(Path file) throws IOException;
     }
 
-    Scratch() {
+    public Scratch() {
         this(newFolder(Path.of(System.getProperty("java.io.tmpdir"))));
     }
 

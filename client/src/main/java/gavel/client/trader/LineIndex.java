@@ -146,7 +146,9 @@ final class LineIndex {
     private List<Word> withoutLapsed(List<Word> line) {
         List<Word> upwards = new ArrayList<>();
         for (Word word : line.reversed()) {
-            if (!hasLapsed(word, upwards) && (!upwards.isEmpty() || word.id.equals(line.getLast().id))) {
+            // A sweep from elsewhere stays only if a dated word is left for it to end.
+            boolean endsAny = !upwards.isEmpty() && upwards.getLast().precedence.revision() > 0;
+            if (!hasLapsed(word, upwards) && (endsAny || word.id.equals(line.getLast().id))) {
                 upwards.add(word);
             }
         }

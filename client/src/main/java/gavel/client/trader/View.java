@@ -157,7 +157,7 @@ final class View {
 
     /** Whether a revocation or a suspension has ended it, in its own listing or a later one. */
     boolean isBarred(Word word) {
-        return word.isVoided() || age(word) > lastVoiding;
+        return word.listing.voided().contains(word.entry.key(0)) || age(word) > lastVoiding;
     }
 
     /** How many postponements ago it was sealed. */

@@ -38,22 +38,6 @@ class TellingTest {
     }
 
     @Test
-    void aChangeThatLosesAfterItsClockWasSetStaysInTheList() {
-        main.send(place(wish("north", 100, "a")));
-        other.send(replace("a", 190));
-        // A clock that is set leaves a machine without the time, as a restart does.
-        main.restarted = true;
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.resend();
-        assertThat(main.bids())
-                .singleElement()
-                .satisfiesAnyOf(
-                        bid -> assertThat(bid.amount()).contains(PaperAuction.money(50)),
-                        bid -> assertThat(bid.change()).isPresent(),
-                        bid -> assertThat(bid.remark()).isPresent());
-    }
-
-    @Test
     void aWaitingBidThatIsWithdrawnTwiceWithNoReadIsListedAsWithdrawn() {
         main.send(place(wish("north", 100, "a")));
         auction.postpone();

@@ -1,0 +1,97 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.Bidding;
+import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
+import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Link;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.Receipt;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A bid that was acknowledged with its deposit, and that the trader never changed, competes. */
+class UnhonouredReceiptsTest {
+    private final Instant close = Instant.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.SECONDS);
+
+    @Test
+    @ExpectedToFail(value = "a list does not follow key links", withExceptions = AssertionError.class)
+    void aBidThatAFalseLinkVoidsIsNotListedAsAcknowledged(@TempDir Path folder) throws Exception {
+        try (Venue venue = new Venue(folder)) {
+            Player player = new Player(venue, "hydro", 10_000, close);
+            Sealer.Bidder bidder =
+                    new Sealer.Bidder(AccountFolder.open(player.home).keys().getFirst(), 0);
+            Bidding bidding = venue.client()
+                    .bidding(player.auction().id(), player.auction().closeNs(), 0);
+            // The first bid waits until the validators take entries.
+            player.run(player.home, "bid place east 100");
+            Receipt north = send(bidding, bid(bidding, bidder, 0));
+            byte[] south = bid(bidding, bidder, 1).bytes();
+            ByteBuffer.wrap(south)
+                    .putLong(Entries.LINK_AT, Link.position(north.rank().lane(), north.place()));
+            send(bidding, bidding.sealer().sign(south, List.of(bidder)));
+
+            List<String> listed = Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged");
+            assertThat(player.charged()).containsAll(listed);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a credit limit includes what later auctions hold", withExceptions = AssertionError.class)
+    void aChargeUnderACreditLimitDoesNotTakeALaterAuctionsDeposit(@TempDir Path folder) throws Exception {
+        try (Venue venue = new Venue(folder)) {
+            Player player = new Player(venue, "hydro", 600, close);
+            Path other = player.bareKey(player.home);
+            venue.ok(
+                    "exchange",
+                    "list",
+                    venue.file("lot,reserve\nwest,1"),
+                    "--name",
+                    "early",
+                    "--close",
+                    close.minus(Duration.ofHours(1)),
+                    "--collateral",
+                    "limit");
+            player.run(other, Set.of(Weather.Fault.HELD), List.of("bid", "place", "west", "400", "--auction", "early"));
+            player.run(player.home, "bid place north 100");
+            player.deliver(1);
+
+            player.closeAll();
+            assertThat(Venue.json(player.run(player.home, "bid list --json").out())
+                            .findValuesAsText("status"))
+                    .containsExactly("won");
+        }
+    }
+
+    private static Entries bid(Bidding bidding, Sealer.Bidder bidder, int lot) {
+        Sealer.Value value = Sealer.Value.bid(
+                bidder,
+                lot,
+                Line.FIRST,
+                Futures.await(bidding.revision()),
+                Entries.NO_MARK,
+                new Money(10_000),
+                new Money(50_000));
+        return bidding.sealer().seal(List.of(value), new SecureRandom());
+    }
+
+    /** To one validator, since a copy in a second lane would open by itself. */
+    private static Receipt send(Bidding bidding, Entries entry) {
+        Answers answers = Futures.await(bidding.post(1, entry));
+        return answers.receipt((Answers.Acknowledged) answers.answers().getFirst());
+    }
+}

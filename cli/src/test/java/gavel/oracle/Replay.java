@@ -1,0 +1,125 @@
+package gavel.oracle;
+
+import gavel.cli.RealGround;
+import gavel.oracle.history.Answer;
+import gavel.oracle.history.Played;
+import gavel.oracle.history.Shown;
+import gavel.oracle.history.Step;
+import gavel.oracle.history.Step.Command;
+import gavel.oracle.history.Step.Verb;
+import gavel.oracle.history.Step.Via;
+import gavel.oracle.model.Judge;
+import gavel.oracle.play.Performance;
+import gavel.oracle.play.Scratch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Replays generated histories on real validators, with each command through any interface that can give it. It takes only those
+ * that pass in memory, so a failure here is an interface's own, or shows that the paper validators differ from real ones.
+ */
+final class Replay {
+    private static final String CALM = "curves references several lines slots books two_machines postponements bars";
+
+    /** A desk would resend at a moment of its own, so these go through the command line alone. */
+    private static final String STORMY = "references books two_machines outages failed_reads late_entries";
+
+    private Replay() {}
+
+    /** Takes the first seed and the number of histories. */
+    static void main(String[] args) throws Exception {
+        // The validators' threads would otherwise outlive a failure.
+        Thread.currentThread().setUncaughtExceptionHandler((_, error) -> {
+            error.printStackTrace(System.out);
+            System.exit(1);
+        });
+        Map<Via, Integer> given = new EnumMap<>(Via.class);
+        long first = Long.parseLong(args[0]);
+        for (long seed = first; seed < first + Long.parseLong(args[1]); seed++) {
+            boolean calm = seed % 3 > 0;
+            List<Step> history = Generator.history(Feature.parse(calm ? CALM : STORMY), seed);
+            if (Oracle.MONEY.examine(history).isEmpty()) {
+                List<Played> played =
+                        play(mixed(history, calm ? List.of(Via.values()) : List.of(Via.COMMAND, Via.FILE), given));
+                Judge.of(played).ifPresent(breach -> {
+                    System.out.println(Oracle.transcript(played) + breach);
+                    System.exit(1);
+                });
+            }
+        }
+        System.out.println("Every history passed on real validators. Instructions given: " + given);
+        System.exit(0);
+    }
+
+    private static List<Played> play(List<Step> history) throws Exception {
+        try (Scratch folder = new Scratch();
+                RealGround ground = new RealGround(folder.path().resolve("cluster"))) {
+            return Performance.play(ground, history).stream()
+                    .map(Replay::takingListAtItsWord)
+                    .toList();
+        }
+    }
+
+    /** Nobody can look into real validators before the close, so the model judges what a list shows. */
+    private static Played takingListAtItsWord(Played played) {
+        List<Shown> shown = played.answer().bids();
+        boolean sure = played.step() instanceof Command command
+                && command.verb() == Verb.LIST
+                && played.answer().verdict() == Answer.Verdict.CONFIRMED
+                && shown.stream().noneMatch(bid -> bid.state() == Shown.State.UNCONFIRMED);
+        Optional<List<Shown>> listed = Optional.of(shown.stream()
+                        .filter(bid -> bid.state() == Shown.State.STANDS)
+                        .toList())
+                .filter(_ -> sure);
+        return new Played(
+                played.step(),
+                played.slots(),
+                played.answer(),
+                played.standing().or(() -> listed),
+                played.traffic(),
+                played.sent());
+    }
+
+    /** Each instruction takes the interface that has given the fewest. */
+    private static List<Step> mixed(List<Step> history, List<Via> interfaces, Map<Via, Integer> given) {
+        List<Step> mixed = new ArrayList<>();
+        for (Step step : history) {
+            if (step instanceof Command it) {
+                boolean closed = mixed.contains(Step.Event.CLOSE);
+                List<Via> able = interfaces.stream()
+                        .filter(via -> canGive(via, it, closed))
+                        .toList();
+                Via via = it.verb().instructs()
+                        ? Collections.min(able, Comparator.comparing(some -> given.getOrDefault(some, 0)))
+                        : able.get(mixed.size() % able.size());
+                given.merge(via, it.verb().instructs() ? 1 : 0, Integer::sum);
+                mixed.add(new Command(it.machine(), via, it.fault(), it.verb(), it.rows()));
+            } else {
+                mixed.add(step);
+            }
+        }
+        return mixed;
+    }
+
+    private static boolean canGive(Via via, Command command, boolean closed) {
+        boolean setsOrLists = command.verb() == Verb.SET || command.verb() == Verb.LIST;
+        boolean isOneLine = command.rows().size() == 1
+                && command.rows().getFirst().line() > 0
+                && command.rows().getFirst().reference().isEmpty();
+        return switch (via) {
+            case COMMAND, FILE, JAVA -> true;
+            case DESK -> command.verb() != Verb.RESEND;
+            case SEALER -> false;
+            case PYTHON -> setsOrLists;
+            case TYPESCRIPT ->
+                !closed
+                        && (setsOrLists
+                                || (isOneLine && (command.verb() == Verb.PLACE || command.verb() == Verb.WITHDRAW)));
+        };
+    }
+}
