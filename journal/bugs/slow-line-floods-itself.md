@@ -1,6 +1,6 @@
 # A client on a slow line asks for so many copies that none arrives
 
-**Found by** an independent model tester of the operator's tools, on real processes behind a relay that shared one rate between the replies. It is not fixed.
+**Found by** an independent model tester of the operator's tools, on real processes behind a relay that shared one rate between the replies.
 
 | command | validators | data | line | outcome |
 | --- | --- | --- | --- | --- |
@@ -10,9 +10,25 @@
 
 ## The cause
 
-`Inquiry` takes a validator as overdue after 600 ms, even while its reply is arriving, and asks one more. The copies share the line, so each makes all the others later.
-After 15 s the round counts as stale, and the inquiry fails with "none answered in time". `Link.watch` likewise counts only whole replies as a sign of life.
+`Inquiry` took a validator as overdue after 600 ms, even while its reply was arriving, and asked one more. The copies shared the line, so each made all the others later.
+After 15 s the round counted as stale. `Link.watch`, `Upkeep` and the 8 s of `EntrySearch` likewise saw only whole replies.
+The TypeScript client tripled its requests every 300 ms and gave each 15 s in all, which is also what the board gave its one server.
 
-## The test
+## The fix
 
-`SlowLineTest`, which is expected to fail.
+One reply that trickles may be a liar's. If more are arriving than may lie, one is honest, so it is the line that is slow. `Links.awaitHonestReplies` says when that is so.
+A read then asks no further validator, and its time limits and those of its connections start anew. `Downloads` does the same in TypeScript. The board has one server, and waits while bytes come.
+
+## Wrong guesses
+
+- Waiting for any reply that is arriving would let one liar hold a reader for ever.
+- Stopping when a further copy adds nothing to the total rate fails too, since liars can share a rate as a line does.
+- Trusting a reply that will soon end at its present rate gives each liar that long.
+
+## What it cost, and what remains
+
+Nothing on a fast line. A slow one still carries up to 2q - n copies, and most commands still give a read 30 s. If no more validators can serve a reply than may lie, it must arrive within 15 s.
+
+## The tests
+
+`SlowLineTest`, and the two tests with `readInParts` in `client.test.ts`.

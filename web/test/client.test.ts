@@ -213,6 +213,35 @@ test("validators that hear no quorum do not say how an auction or its lines stan
   await assert.rejects(cutOff.furtherLine(sealer, { lot: 0, amountCents: 1n }), /hears no quorum/);
 });
 
+/** Reads the listing while the first so many validators to be asked send it in parts, until `whole` says that it has come. */
+async function readInParts(slow: number, whole: Promise<unknown>) {
+  let asked = 0;
+  let renewed = false;
+  const timers: NodeJS.Timeout[] = [];
+  const client = new Client(market.cluster, (member) => async (shard, path, _body, _pass, _onNotice, onPart) => {
+    if (++asked <= slow) {
+      timers.push(
+        setInterval(() => {
+          renewed = onPart?.() || renewed;
+        }, 20),
+      );
+      await whole;
+    }
+    return pinned(member)(shard, path);
+  });
+  await client.listing(auction).finally(() => timers.forEach(clearInterval));
+  return { asked, renewed };
+}
+
+test("on a slow line a reader asks no more than include an honest validator, and gives them time", async () => {
+  assert.deepEqual(await readInParts(Infinity, sleep(2_000)), { asked: market.cluster.overlap, renewed: true });
+});
+
+test("liars that trickle get no more time, and keep no reader from an honest validator", async () => {
+  const { renewed } = await readInParts(market.cluster.overlap - 1, new Promise(() => {}));
+  assert.equal(renewed, false);
+});
+
 /** What the transport throws when its connection is closed in good order during a poll. */
 async function errorOfAClosedPoll(auction: Hex): Promise<unknown> {
   const [member] = market.cluster.members;

@@ -14,6 +14,7 @@ import {
   WIRE_TYPE,
   WITHOUT_QUORUM,
 } from "../client/index.ts";
+import { renewableTimeout } from "../client/timeout.ts";
 import { toMs } from "../ui/format.ts";
 
 export interface Source {
@@ -35,17 +36,29 @@ export interface Pulse {
 /** A status takes no work, and until it fails the page goes on showing the last one as true. */
 const STATUS_TIMEOUT_MS = 3_000;
 
+/** The page has no other server to turn to, so it waits for as long as a reply keeps coming. */
 const sameOrigin: Transport = async (shard, path) => {
-  const reply = await fetch(shard === 0 ? path : `/board/shards/${shard}${path}`, {
-    headers: { accept: WIRE_TYPE },
-    cache: "no-store",
-    signal: AbortSignal.timeout(path === "/v1/status" ? STATUS_TIMEOUT_MS : TIMEOUT_MS),
-  });
-  return {
-    status: reply.status,
-    body: new Uint8Array(await reply.arrayBuffer()),
-    withoutQuorum: reply.headers.has(WITHOUT_QUORUM),
-  };
+  const { signal, renew, cancel } = renewableTimeout(path === "/v1/status" ? STATUS_TIMEOUT_MS : TIMEOUT_MS);
+  try {
+    const reply = await fetch(shard === 0 ? path : `/board/shards/${shard}${path}`, {
+      headers: { accept: WIRE_TYPE },
+      cache: "no-store",
+      signal,
+    });
+    const watched = new TransformStream<Uint8Array, Uint8Array>({
+      transform(part, parts) {
+        renew();
+        parts.enqueue(part);
+      },
+    });
+    return {
+      status: reply.status,
+      body: new Uint8Array(await new Response(reply.body?.pipeThrough(watched)).arrayBuffer()),
+      withoutQuorum: reply.headers.has(WITHOUT_QUORUM),
+    };
+  } finally {
+    cancel();
+  }
 };
 
 export async function openSource(): Promise<Source> {

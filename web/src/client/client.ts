@@ -4,6 +4,7 @@ import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
+import { Downloads } from "./downloads.ts";
 import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { overLimit } from "./limit.ts";
@@ -49,6 +50,7 @@ function stateOf({ top, sweptBy, unfunded }: LineValue<OwnEntry>): OwnLine["stat
 /** Uses a whole cluster, and trusts no single validator. */
 export class Client {
   private readonly validators: Validator[];
+  private readonly downloads: Downloads;
   private readonly rota: Rota;
   private readonly time: Clock;
   /** What `place` was given in this turn of the event loop, by auction and shard. */
@@ -62,7 +64,10 @@ export class Client {
     private readonly cluster: Cluster,
     connect: (member: Member) => Transport,
   ) {
-    this.validators = cluster.members.map((member) => new Validator(cluster, connect(member)));
+    this.downloads = new Downloads(cluster.overlap);
+    this.validators = cluster.members.map(
+      (member) => new Validator(cluster, connect(member), undefined, this.downloads),
+    );
     this.rota = new Rota(this.validators);
     this.time = new Clock(cluster.overlap, () =>
       ofQuorum(cluster, this.rota.validators, async (validator) => sampleOf((await validator.status(0)).clockNs)),
@@ -335,7 +340,7 @@ export class Client {
 
   /**
    * The first answer. Each validator is asked once: the next when one has no answer, and twice as many more when they
-   * are slow. It throws if none has one, and a quorum fail.
+   * are slow, until 2q - n replies are arriving. It throws if none has one, and a quorum fail.
    */
   private first<T>(
     ask: (validator: Validator) => Promise<T | undefined>,
@@ -362,7 +367,9 @@ export class Client {
         for (const slow of flying) {
           this.rota.passOver(slow);
         }
-        askMore(2 * flying.size);
+        const silent = [...flying].filter((slow) => !this.downloads.has(slow)).length;
+        const missing = this.cluster.overlap - (flying.size - silent);
+        askMore(missing > 0 ? Math.min(2 * flying.size, missing + 2 * silent) : 0);
       };
       const askMore = (count: number) => {
         clearTimeout(timer);

@@ -6,6 +6,7 @@ import { connect } from "node:tls";
 import type { Member } from "./cluster.ts";
 import { check } from "./codec.ts";
 import { authority, throughProxy } from "./proxy.ts";
+import { renewableTimeout } from "./timeout.ts";
 import { TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
 
 const MAX_REPLY_BYTES = 32 << 20;
@@ -13,13 +14,14 @@ const MAX_REPLY_BYTES = 32 << 20;
 const QUIET_MS = 15_000;
 const CONNECT_MS = 4_000;
 
-async function content(reply: ClientHttp2Stream): Promise<Uint8Array> {
+async function content(reply: ClientHttp2Stream, onChunk: () => void): Promise<Uint8Array> {
   const chunks: Buffer[] = [];
   let size = 0;
   for await (const chunk of reply) {
     size += chunk.length;
     check(size <= MAX_REPLY_BYTES, "the reply is too large");
     chunks.push(chunk);
+    onChunk();
   }
   return Buffer.concat(chunks);
 }
@@ -69,9 +71,15 @@ class Connection {
 
   constructor(private readonly open: () => Promise<ClientHttp2Session>) {}
 
-  async request(path: string, body?: Uint8Array, authorization?: string, onNotice?: () => void): ReturnType<Transport> {
+  async request(
+    path: string,
+    body?: Uint8Array,
+    authorization?: string,
+    onNotice?: () => void,
+    onPart?: () => boolean,
+  ): ReturnType<Transport> {
     const session = await this.live();
-    const signal = AbortSignal.timeout(TIMEOUT_MS);
+    const { signal, renew, cancel } = renewableTimeout(TIMEOUT_MS);
     this.requests++;
     session.ref();
     try {
@@ -90,7 +98,7 @@ class Connection {
         withoutQuorum = WITHOUT_QUORUM in reply;
         onNotice?.();
       });
-      const reply = await content(stream.end(body));
+      const reply = await content(stream.end(body), () => onPart?.() && renew());
       if (status === 0) {
         throw new Error("the connection closed before the reply");
       }
@@ -99,6 +107,7 @@ class Connection {
       session.close();
       throw error;
     } finally {
+      cancel();
       if (--this.requests === 0) {
         session.unref();
       }

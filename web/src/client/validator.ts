@@ -2,6 +2,7 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { type Bulletin, verifyBulletin } from "./bulletin.ts";
 import type { Cluster } from "./cluster.ts";
 import { type Codec, check, decode, type Hex, optional } from "./codec.ts";
+import { Downloads } from "./downloads.ts";
 import type { Entry } from "./entry.ts";
 import { HandoverProof, verifyHandover } from "./handover.ts";
 import { noteReceipt } from "./links.ts";
@@ -32,7 +33,7 @@ const BUSY = 503;
 /**
  * One request to one validator's process in a shard: a POST if it has a body. Given `onNotice`, it may send the header
  * `gavel-notice: 1`, and then calls that when the reply's head comes. `withoutQuorum` says that the reply has
- * the header `WITHOUT_QUORUM`.
+ * the header `WITHOUT_QUORUM`. It calls `onPart` as each part of a reply comes, and starts its timeout anew if that returns true.
  */
 export type Transport = (
   shard: number,
@@ -40,6 +41,7 @@ export type Transport = (
   body?: Uint8Array,
   authorization?: string,
   onNotice?: () => void,
+  onPart?: () => boolean,
 ) => Promise<{ status: number; body: Uint8Array; withoutQuorum?: boolean }>;
 
 /** What a transport throws if it is sure that no byte of the request left. */
@@ -94,11 +96,12 @@ export class Validator {
     private readonly onDoubt: () => void = () => {
       throw new Error("the validator hears no quorum, and may have missed an order");
     },
+    private readonly downloads = new Downloads(cluster.overlap),
   ) {}
 
   /** The same validator, whose word is taken even while it hears no quorum. Each such answer calls `onDoubt`. */
   despite(onDoubt: () => void): Validator {
-    return new Validator(this.cluster, this.transport, onDoubt);
+    return new Validator(this.cluster, this.transport, onDoubt, this.downloads);
   }
 
   /** For what no later order can make untrue. */
@@ -255,7 +258,14 @@ export class Validator {
   }
 
   private async poll<T>(codec: Codec<T>, ...request: Parameters<Transport>): Promise<T | undefined> {
-    const reply = await this.transport(...request);
+    const [shard, path, body, authorization, onNotice] = request;
+    const onPart = () => {
+      this.downloads.advanced(this);
+      return this.downloads.includeHonestOne;
+    };
+    const reply = await this.transport(shard, path, body, authorization, onNotice, onPart).finally(() =>
+      this.downloads.ended(this),
+    );
     if (reply.status === NOT_YET) {
       return undefined;
     }

@@ -148,6 +148,7 @@ final class EntrySearch {
                 int validator = order.get(asked++);
                 var _ = listings.submit(() -> list(validator, signatures));
             }
+            awaitHonestReplies(order.subList(0, asked));
             Duration until = asked < order.size() ? shorter(moreAfter, patience) : patience;
             Future<Sample> listing =
                     listings.poll(Math.min(PAUSE.toNanos(), leftNs(until, began.stopwatchNs())), TimeUnit.NANOSECONDS);
@@ -159,6 +160,16 @@ final class EntrySearch {
                 restAfter = shorter(restAfter, taken.multipliedBy(2).plus(PAUSE));
             }
         }
+    }
+
+    /** On a slow line a quorum's pages take long, and that is no stall. */
+    private void awaitHonestReplies(List<Integer> asked) {
+        Links links = client.links(shard);
+        links.loop().execute(() -> {
+            if (links.awaitHonestReplies(asked) > 0) {
+                advancedNs = System.nanoTime();
+            }
+        });
     }
 
     private List<Signature> signatures() {

@@ -79,8 +79,8 @@ final class Inquiry<T> {
     /** Each validator is asked at most once in a round, and counted only in that round. */
     private final class Round {
         final int number;
-        final long startNs = System.nanoTime();
         final List<Integer> unasked = new ArrayList<>();
+        final List<Integer> flying = new ArrayList<>();
         final Map<Object, List<T>> answers = new HashMap<>();
 
         /** Those of them whose validators hear a quorum. */
@@ -89,7 +89,9 @@ final class Inquiry<T> {
         final Map<Refusal, Integer> refusals = new HashMap<>();
         final Map<Refusal, Integer> refusalsWithoutQuorum = new HashMap<>();
 
-        int flying;
+        /** When it began, or last had an honest validator's reply arriving. */
+        long freshNs = System.nanoTime();
+
         int overdue;
         int heard;
         int withoutQuorum;
@@ -204,13 +206,19 @@ final class Inquiry<T> {
         int wanted = isProof.isPresent() && round.heard <= 1 && agreeing == 0
                 ? atOnce
                 : Math.max(atOnce, needed - Math.max(agreeing, refusing));
-        while (round.flying - round.overdue < wanted && !round.unasked.isEmpty()) {
+        // Further copies would only share the line with these.
+        int arriving = links.awaitHonestReplies(round.flying);
+        if (arriving > 0) {
+            round.freshNs = System.nanoTime();
+        }
+        while (round.flying.size() - round.overdue + arriving < wanted && !round.unasked.isEmpty()) {
             ask(round, round.unasked.removeFirst());
         }
-        boolean stale = System.nanoTime() - round.startNs > LONGEST.toNanos();
-        boolean hopeless = round.unasked.isEmpty() && (round.flying == 0 || (stale && round.overdue == round.flying));
+        boolean stale = System.nanoTime() - round.freshNs > LONGEST.toNanos();
+        boolean hopeless = round.unasked.isEmpty()
+                && (round.flying.size() == 0 || (stale && round.overdue == round.flying.size()));
         // Without a quorum too few may be up for any answers to suffice, and the caller is told so.
-        boolean allHeard = round.unasked.isEmpty() && round.overdue == round.flying;
+        boolean allHeard = round.unasked.isEmpty() && round.overdue == round.flying.size();
         boolean takesDoubt = allHeard && doubt.isPresent();
         Optional<Refusal> unsure = round.refusalsWithoutQuorum.entrySet().stream()
                 .filter(said -> said.getValue() >= overlap)
@@ -235,7 +243,7 @@ final class Inquiry<T> {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
         } else {
             timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
-                round.overdue = round.flying;
+                round.overdue = round.flying.size();
                 widenIfLate();
                 advance();
             });
@@ -250,7 +258,7 @@ final class Inquiry<T> {
     }
 
     private void ask(Round asked, int validator) {
-        asked.flying++;
+        asked.flying.add(validator);
         var _ = links.to(validator)
                 .call(call)
                 .thenApplyAsync(reply -> weigh(asked, validator, reply))
@@ -259,8 +267,8 @@ final class Inquiry<T> {
                 .thenAcceptAsync(
                         count -> {
                             count.run();
-                            asked.flying--;
-                            asked.overdue = Math.min(asked.overdue, asked.flying);
+                            asked.flying.remove(Integer.valueOf(validator));
+                            asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance();
                             }

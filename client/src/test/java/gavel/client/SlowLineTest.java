@@ -3,16 +3,36 @@ package gavel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.net.Frames;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
 import gavel.wire.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader whose line needs five seconds for one reply. Every further copy that it asks for would share that line. */
 class SlowLineTest extends OnScriptedCluster {
     private static final int SECONDS = 5;
+    private static final Duration EVENTUALLY = Duration.ofMinutes(2);
+    private static final SigningKey KEY = SigningKey.generate(new Random(1));
+    private static final AuctionInfo OPEN =
+            new AuctionInfo(new Digest(1, 2, 3, 4), "day", 0, 1, Stage.OPEN, Optional.empty());
     private static final Listing LISTING = new Listing(
             "day",
             1,
@@ -21,19 +41,71 @@ class SlowLineTest extends OnScriptedCluster {
                     .toList());
 
     @Test
-    @ExpectedToFail(
-            value = "it asks another validator every 600 ms, though the reply is arriving",
-            withExceptions = AssertionError.class)
     void aReplyThatKeepsArrivingIsAskedOfNoMoreThanIncludeAnHonestValidator() {
         byte[] body = Wire.encode(LISTING);
         servers.script = asked -> trickle(asked, body);
 
-        assertThat(network.client()
-                        .reader()
-                        .listing(LISTING.id(servers.cluster))
-                        .join())
-                .isEqualTo(LISTING);
+        assertThat(listing(network.client()).join()).isEqualTo(LISTING);
         assertThat(servers.validatorsAsked()).hasSizeLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
+    }
+
+    @Test
+    void liarsThatTrickleKeepNoReaderFromAnHonestValidator() {
+        byte[] body = Wire.encode(LISTING);
+        servers.script = asked -> {
+            if (asked.turn() < ScriptedCluster.LIARS) {
+                drip(asked, body, new CompletableFuture<>());
+            } else {
+                asked.send(200, body);
+            }
+        };
+
+        assertThat(listing(network.client())).succeedsWithin(EVENTUALLY).isEqualTo(LISTING);
+    }
+
+    /** The readers share one wait, since it must outlast the 30 s after which a silent connection is closed. */
+    @Test
+    void repliesMayTakeAnyTimeOnlyIfOneOfThemIsHonest() {
+        byte[] body = Wire.encode(LISTING);
+        AuctionKeys keys = new AuctionKeys(KEY.verifyingKey(), List.of(), false);
+        byte[] page =
+                Wire.encode(new Replies.OwnEntries(Times.nowNs(), true, keys, new byte[2_048], Entries.NONE, false));
+        CompletableFuture<Void> rest = new CompletableFuture<>();
+        servers.script = asked -> {
+            if (asked.path().equals(Urls.listing(LISTING.id(servers.cluster)))) {
+                drip(asked, body, rest);
+            } else if (asked.path().equals(Urls.ownEntries(OPEN.id()))) {
+                drip(asked, page, rest);
+            } else if (asked.validator() <= ScriptedCluster.LIARS) {
+                drip(asked, body, new CompletableFuture<>());
+            } else {
+                asked.fail(503, "it is still catching up");
+            }
+        };
+        var listing = listing(network.client());
+        var entries = network.client().reader().entries(OPEN, "anna", KEY, List.of(), EVENTUALLY);
+        var fromLiars = network.client().reader().listing(Digest.ZERO);
+        var fromOneLiar = network.client().reader().status(1, 0);
+
+        assertThat(fromLiars).failsWithin(EVENTUALLY).withThrowableThat().withCauseInstanceOf(ClusterException.class);
+        assertThat(fromOneLiar).failsWithin(EVENTUALLY).withThrowableThat().withCauseInstanceOf(ClusterException.class);
+        var _ = rest.completeOnTimeout(null, 3, TimeUnit.SECONDS);
+        assertThat(listing).succeedsWithin(EVENTUALLY).isEqualTo(LISTING);
+        assertThat(entries.join().shortfall()).isEmpty();
+    }
+
+    private CompletableFuture<Listing> listing(Client client) {
+        return client.reader().listing(LISTING.id(servers.cluster));
+    }
+
+    /** Sends ten bytes a second, until it is time for the {@code rest}. */
+    private static void drip(Asked asked, byte[] body, CompletableFuture<Void> rest) {
+        ByteBuf reply =
+                Unpooled.wrappedBuffer(new Frames.ReplyHead(asked.head().id(), body.length, 200, false).bytes(), body);
+        Runnable next = () -> {
+            var _ = asked.channel().writeAndFlush(reply.readBytes(rest.isDone() ? reply.readableBytes() : 1));
+        };
+        var _ = asked.channel().eventLoop().scheduleWithFixedDelay(next, 0, 100, TimeUnit.MILLISECONDS);
     }
 
     private static void trickle(Asked asked, byte[] body) {

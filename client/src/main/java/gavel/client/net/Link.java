@@ -26,6 +26,9 @@ public final class Link {
     /** Longer than any honest validator holds a request. */
     private static final long WATCH_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LONGEST_WAIT_MS + 5_000);
 
+    /** On a full line, one connection may get nothing for seconds. */
+    private static final long LONGEST_GAP_NS = TimeUnit.SECONDS.toNanos(3);
+
     private static final Call PING = Call.get(Frames.PING);
 
     private record Request(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {}
@@ -41,6 +44,8 @@ public final class Link {
     private int lastId;
     private boolean writeDue;
     private boolean stirred;
+    private boolean midReply;
+    private long readNs;
 
     Link(Links links, int validator, CompletableFuture<Channel> dialling) {
         this.links = links;
@@ -79,6 +84,15 @@ public final class Link {
 
     void ping() {
         submit(PING, () -> {}, _ -> links.ponged(this), _ -> {});
+    }
+
+    boolean isReceiving() {
+        return midReply && System.nanoTime() - readNs < LONGEST_GAP_NS;
+    }
+
+    /** It counts as having just answered. */
+    void stir() {
+        stirred = true;
     }
 
     /** Completes once the dialling has ended, either way. */
@@ -201,6 +215,14 @@ public final class Link {
                 in.readBytes(body);
                 Loop.run(() -> received(head.get(), body));
             }
+        }
+
+        /** This also follows bytes that end no record of TLS. */
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+            midReply = actualReadableBytes() > 0;
+            readNs = System.nanoTime();
+            super.channelReadComplete(context);
         }
 
         @Override

@@ -23,6 +23,7 @@ public final class Links implements Transport {
     private final Loop loop;
     private final int shard;
     private final int standing;
+    private final int liars;
     private final BooleanSupplier closed;
     private final LongSupplier wallNs;
     private final Routes routes;
@@ -45,6 +46,7 @@ public final class Links implements Transport {
         this.closed = closed;
         this.shard = shard;
         this.standing = standing;
+        this.liars = cluster.overlap() - 1;
         this.routes = new Routes(cluster, this);
         this.upkeep = new Upkeep(routes, standing);
     }
@@ -89,6 +91,26 @@ public final class Links implements Transport {
     public Link to(int validator) {
         routes.use(validator);
         return Objects.requireNonNull(links.get(validator));
+    }
+
+    /**
+     * Returns how many of these validators, beyond all that may lie, are in the middle of a reply. If any are, it is the
+     * line that is slow, and their connections get more time. Liars alone gain nothing by trickling.
+     */
+    public int awaitHonestReplies(List<Integer> validators) {
+        List<Link> receiving = validators.stream()
+                .map(links::get)
+                .filter(Objects::nonNull)
+                .filter(Link::isReceiving)
+                .toList();
+        if (receiving.size() <= liars) {
+            return 0;
+        }
+        for (Link link : receiving) {
+            link.stir();
+            routes.onReceiving(link.validator());
+        }
+        return receiving.size() - liars;
     }
 
     /** Ends the connections of a client that is closed. */

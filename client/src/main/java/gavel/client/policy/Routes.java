@@ -89,6 +89,12 @@ public final class Routes {
         wake();
     }
 
+    /** A long reply is arriving, and a pong would be behind it. */
+    public void onReceiving(int validator) {
+        to(validator).used(0, transport.monotonicNs());
+        to(validator).heard(transport.monotonicNs());
+    }
+
     /** The dialling failed or the connection ended, other than by {@link Transport#hangUp}. */
     public void onEnded(int validator) {
         to(validator).ended(Grade.FAILED, transport.monotonicNs());
