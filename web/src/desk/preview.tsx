@@ -179,8 +179,7 @@ export function Preview({
   const exposure: Record<string, string> = plan.exposure ? { "Exposure then": amount(plan.exposure) } : {};
   const slips = plan.steps.flatMap((step) => step.slips);
   const allowed = new Set(form.allow);
-  // After a postponement, a bid with a slip that is not allowed is only left out.
-  const isMeant = form.kind === "again" || slips.every(({ id }) => allowed.has(id));
+  const isMeant = sent.every((step) => step.slips.every(({ id }) => allowed.has(id)));
   const top = useRef<HTMLElement>(null);
   // Not the button: the Enter that asked for the preview must not send it too.
   useEffect(() => top.current?.focus(), []);

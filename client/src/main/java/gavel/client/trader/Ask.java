@@ -6,7 +6,6 @@ import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Content;
 import gavel.protocol.market.Product;
 import gavel.protocol.tally.RevealedRow;
-import java.util.Comparator;
 import java.util.Optional;
 
 /**
@@ -16,7 +15,6 @@ import java.util.Optional;
  * @param quantity in MW
  */
 public record Ask(Money price, Optional<Integer> quantity) {
-    static final Comparator<Ask> RISING = Comparator.comparing(Ask::price).thenComparingInt(Ask::mw);
 
     public Ask {
         check(quantity);

@@ -3,7 +3,6 @@ package gavel.client.trader;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -25,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
 final class Booking {
+    /** What validators see of a bid, beside its lot and line. */
+    private record Looks(long mark, Money deposit) {}
+
     private final Planner planner;
     private final View view;
     private final Timing timing;
@@ -114,7 +116,7 @@ final class Booking {
         }
     }
 
-    /** A row stays on the line of a bid that asks the same, so that a new step in a curve costs the others no rank in a tie. */
+    /** Which lines are used, and with which marks and deposits, is settled before any amount is looked at. */
     private Map<Line, Integer> chooseLines(String lot, List<Integer> rows) {
         Map<Line, Integer> taken = new TreeMap<>();
         List<Integer> left = new ArrayList<>();
@@ -126,32 +128,52 @@ final class Booking {
                 planner.mistake(wish.row(), wish.sharesLine());
             }
         }
-        keepLines(
-                lot,
-                left,
-                taken,
-                top -> List.of(top.amount, top.mark),
-                row -> List.of(Optional.of(wishes.get(row).ask()), marks[row]));
+        keepLines(lot, left, taken, top -> new Looks(top.mark, top.deposit), this::looks);
         // A change that names the reference may have to go without a read, to the line that its folder last saw.
-        keepLines(
-                lot,
-                left,
-                taken,
-                top -> Optional.of(top.mark).filter(mark -> mark != Entries.NO_MARK),
-                row -> Optional.of(marks[row]));
-        keepLines(
-                lot,
-                left,
-                taken,
-                top -> top.amount,
-                row -> Optional.of(wishes.get(row).ask()));
+        keepLines(lot, left, taken, top -> top.mark, row -> marks[row]);
+        // Validators that have no room for a new bid still take a change.
+        keepLines(lot, left, taken, _ -> true, _ -> true);
         long number = 1;
         for (int row : left) {
             while (taken.putIfAbsent(Line.numbered(number), row) != null) {
                 number++;
             }
         }
+        taken.entrySet().stream()
+                .filter(entry -> wishes.get(entry.getValue()).line().isEmpty())
+                .collect(Collectors.groupingBy(
+                        entry -> looks(entry.getValue()), Collectors.mapping(Map.Entry::getKey, Collectors.toList())))
+                .values()
+                .forEach(alike -> keepTies(lot, alike, taken));
         return taken;
+    }
+
+    private Looks looks(int row) {
+        Wish wish = wishes.get(row);
+        return new Looks(
+                marks[row],
+                wish.deposit()
+                        .or(() -> planner.standardDeposit(planner.setting.terms(), wish.lot()))
+                        .orElse(Money.ZERO));
+    }
+
+    /** Rows that look alike can change places unseen. Each goes to a bid that asks the same, and so keeps its rank in a tie. */
+    private void keepTies(String lot, List<Line> alike, Map<Line, Integer> taken) {
+        Map<Optional<Ask>, Deque<Integer>> rows = alike.stream()
+                .map(taken::get)
+                .collect(Collectors.groupingBy(
+                        row -> Optional.of(wishes.get(row).ask()), Collectors.toCollection(ArrayDeque::new)));
+        Deque<Line> changed = new ArrayDeque<>();
+        for (Line line : alike) {
+            Deque<Integer> same =
+                    rows.get(view.line(new LineId(lot, line)).top().flatMap(top -> top.amount));
+            if (same == null || same.isEmpty()) {
+                changed.add(line);
+            } else {
+                taken.put(line, same.remove());
+            }
+        }
+        rows.values().stream().flatMap(Deque::stream).sorted().forEachOrdered(row -> taken.put(changed.remove(), row));
     }
 
     private <K> void keepLines(
@@ -205,7 +227,8 @@ final class Booking {
 
     private void stage(LineView line, Optional<Ask> ask, Money deposit, long mark, String reference) {
 
-        members.add(dated -> new Draft(line.id(), dated, mark, ask, deposit, reference, origin, Scope.LINE));
+        members.add(dated ->
+                new Draft(line.id(), dated, mark, ask, deposit, reference, origin, Scope.LINE, Optional.empty()));
     }
 
     /** A bid that was carried over keeps its earlier listing's mark, or an unread change of it would lapse. */

@@ -66,14 +66,16 @@ final class Carrying {
     }
 
     /**
-     * Finishes those of the folder's own last words that are {@code due}. A replacement was checked when it was given, so
-     * only an obstacle stops it.
+     * Finishes those of the folder's own last words that are {@code due}. Each was checked when it was given, and nobody may be
+     * there to be told, so no amount is looked at. A bid that had no deposit and now needs one waits for the trader.
      */
     void unfinished(List<Words> listings, Predicate<Word> due) {
         listings.stream()
                 .flatMap(listing -> listing.unproven().stream())
                 .filter(word -> word.isOwn() && view.line(word.id).awaits(word) && due.test(word))
-                .filter(word -> check(word, UnaryOperator.identity()).obstacle().isEmpty())
+                .filter(word -> word.isWithdrawal()
+                        || !word.listing.hasLimit()
+                        || view.present().hasLimit())
                 .forEach(word -> finish(view.line(word.id), word));
     }
 
@@ -151,7 +153,8 @@ final class Carrying {
                 deposit(word),
                 view.reference(named),
                 word.origin(),
-                word.id.equals(line.id()) ? word.scope() : Scope.LINE));
+                word.id.equals(line.id()) ? word.scope() : Scope.LINE,
+                Optional.of(word)));
     }
 
     /** Whether it is a sweep that has lost its line. It still has the lot's other bids to end. */
@@ -202,7 +205,8 @@ final class Carrying {
     }
 
     private void again(LineView line, Word last, Set<LineView> leftOut) {
-        Check check = check(last, UnaryOperator.identity());
+        UnaryOperator<String> where = problem -> "lot " + line.id().lot() + ": " + problem;
+        Check check = check(last, where);
         List<Slip> slips = new ArrayList<>(check.slips());
         if (mayDouble(line, last)) {
             slips.add(Planner.slip(
@@ -210,13 +214,16 @@ final class Carrying {
                     last.slot.toString(),
                     "another machine has bid on its lot since, and that may be the same bid"));
         }
+        // Validators see which bids are left out, so what is wrong with an amount stops the whole request.
         Optional<String> why = check.obstacle()
+                .filter(_ -> last.amount.isEmpty())
                 .or(() -> slips.stream()
-                        .filter(slip -> !planner.consent.covers(slip))
+                        .filter(slip -> slip.kind() != Slip.Kind.RANGE && !planner.consent.covers(slip))
                         .map(Slip::message)
                         .findFirst());
         boolean unwanted = leftOut.contains(line) && !view.counts(last) && !last.isWithdrawal();
         if (why.isEmpty() && !unwanted) {
+            check.obstacle().ifPresent(problem -> planner.mistake(Optional.empty(), where.apply(problem)));
             finish(line, last);
         }
         // A withdrawal is copied too, against a copy of its bid from a machine that missed it. That is no news.

@@ -6,6 +6,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,12 @@ final class Dating {
 
     private final View view;
     private final Timing timing;
+    private final BigInteger freeCents;
     private final Map<String, Map<Said, Long>> lots = new HashMap<>();
 
-    Dating(View view, Timing timing) {
+    /** @param freeCents what the account's deposits leave of its funds, which validators can tell too */
+    Dating(View view, Timing timing, BigInteger freeCents) {
+        this.freeCents = freeCents;
         this.view = view;
         this.timing = timing;
     }
@@ -131,10 +135,11 @@ final class Dating {
                         Planner.above(Stream.of(word).filter(_ -> bid.id.equals(word.id)), Revision.at(dateNs)),
                         bid.mark,
                         word.amount,
-                        deposit(word, bid),
+                        deposit(word, bid, word.deposit.cents() - bid.deposit.cents()),
                         word.reference,
                         word.origin().dated(),
-                        Scope.LINE));
+                        Scope.LINE,
+                        Optional.of(word)));
         return Stream.concat(inPlace.stream(), elsewhere).toList();
     }
 
@@ -230,22 +235,25 @@ final class Dating {
 
     private Draft again(Word word, Revision revision, Origin origin, Scope scope) {
         Money deposit =
-                deposit(word, unseen(view.line(word.id), word).findFirst().orElse(word));
-        return new Draft(word.id, revision, word.mark, word.amount, deposit, word.reference, origin, scope);
+                deposit(word, unseen(view.line(word.id), word).findFirst().orElse(word), 0);
+        return new Draft(
+                word.id, revision, word.mark, word.amount, deposit, word.reference, origin, scope, Optional.of(word));
     }
 
-    /** A change that kept its bid's deposit follows an unseen lowering of that, since what this freed may be spent. */
-    private Money deposit(Word word, Word overridden) {
-        LineView line = view.line(word.id);
-        Money present = overridden.deposit;
-        boolean kept = line.own()
+    /**
+     * A change that kept its bid's deposit follows an unseen lowering of that if what this freed is spent, whatever its amount.
+     *
+     * @param moreCents what keeping it would add to the deposits that are counted already
+     */
+    private Money deposit(Word word, Word overridden, long moreCents) {
+        boolean kept = view.line(word.id)
+                .own()
                 .filter(other -> view.order().compare(other, word) < 0)
                 .filter(other -> other.wasSeenWhenSealed() || other.precedence.revision() <= seen(word))
                 .limit(1)
                 .anyMatch(seen -> seen.deposit.equals(word.deposit));
-        boolean covers = word.amount
-                .filter(ask -> word.listing.terms().orElseThrow().coverCents(word.id.lot(), ask) <= present.cents())
-                .isPresent();
-        return kept && covers && present.compareTo(word.deposit) < 0 ? present : word.deposit;
+        boolean lowered = !overridden.isWithdrawal() && overridden.deposit.compareTo(word.deposit) < 0;
+        boolean spent = freeCents.compareTo(BigInteger.valueOf(moreCents)) < 0;
+        return spent && kept && lowered ? overridden.deposit : word.deposit;
     }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
  *
  * @param amount empty in a withdrawal
  * @param reference the text behind the mark, if the folder has it
+ * @param original the entry that it seals again. If that is write-only then so is this, whichever process seals it
  */
 record Draft(
         LineId id,
@@ -19,9 +20,10 @@ record Draft(
         Money deposit,
         String reference,
         Origin origin,
-        Scope scope) {
+        Scope scope,
+        Optional<Word> original) {
     static Draft withdrawal(LineId id, Revision revision, long mark, String reference, Origin origin, Scope scope) {
-        return new Draft(id, revision, mark, Optional.empty(), Money.ZERO, reference, origin, scope);
+        return new Draft(id, revision, mark, Optional.empty(), Money.ZERO, reference, origin, scope, Optional.empty());
     }
 
     @Override

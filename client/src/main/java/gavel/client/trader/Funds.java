@@ -88,7 +88,7 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
                                         .collect(Collectors.joining())));
     }
 
-    private BigInteger freeCents() {
+    BigInteger freeCents() {
         return BigInteger.valueOf(funds.cents()).subtract(heldCents);
     }
 }

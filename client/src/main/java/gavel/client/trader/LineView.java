@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 final class LineView {
     static final String UNSHARED =
             "no validator is known to hold its last change, so another machine may place the bid again as it was";
+    static final String UNCOVERED = "it is above the deposit that the bid has now, so it cannot win: replace it";
     static final String UNTIMED =
             "it was given while no quorum answered, so an earlier instruction may yet override it: give it again";
 
@@ -296,6 +297,8 @@ final class LineView {
             return Optional.of(
                     "your instruction for %s was given without the validators' time, and another machine's overrides it though it may be earlier: give yours again if you still mean it"
                             .formatted(id.lot()));
+        } else if (state == State.ACKNOWLEDGED && word.exceedsItsDeposit()) {
+            return Optional.of(UNCOVERED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
             return Optional.empty();
         } else if (view.isVoid(word)) {

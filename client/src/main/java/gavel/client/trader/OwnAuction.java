@@ -12,6 +12,7 @@ import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -219,7 +220,7 @@ final class OwnAuction {
         try {
             var _ = home.write(() -> {
                 View view = view();
-                Dating dating = new Dating(view, timing(view, reading, given));
+                Dating dating = new Dating(view, timing(view, reading, given), centsBesideDeposits());
                 List<Draft> drafts = words.stream()
                         .flatMap(word -> dating.follow(word).stream())
                         .toList();
@@ -260,16 +261,20 @@ final class OwnAuction {
     }
 
     private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {
-        return Funds.of(
-                trader.catalogue.admitted().admissions(),
-                auction -> {
-                    Words words = trader.stores.of(auction).words();
-                    return trader.catalogue.hasPosition(auction)
-                            ? words.after(trader.catalogue.auction(auction))
-                            : words;
-                },
-                wanted,
-                reading.unseen());
+        return Funds.of(trader.catalogue.admitted().admissions(), this::words, wanted, reading.unseen());
+    }
+
+    /** It leaves out exposures, which follow from amounts. */
+    private BigInteger centsBesideDeposits() {
+        List<AccountInfo.Admission> withDeposits = trader.catalogue.admitted().admissions().stream()
+                .filter(it -> !words(it.auction()).hasLimit())
+                .toList();
+        return Funds.of(withDeposits, this::words, Optional.empty(), Money.ZERO).freeCents();
+    }
+
+    private Words words(Digest auction) {
+        Words words = trader.stores.of(auction).words();
+        return trader.catalogue.hasPosition(auction) ? words.after(trader.catalogue.auction(auction)) : words;
     }
 
     private Optional<String> unreadEarlier(View view) {

@@ -253,10 +253,7 @@ final class Placing {
             if (!further && !joins) {
                 planner.watch(lot);
             }
-            int lowest = Collections.min(
-                    rows,
-                    Comparator.comparing((Integer row) -> wishes.get(row).ask(), Ask.RISING)
-                            .thenComparing(row -> wishes.get(row).reference()));
+            int lead = lead(rows);
             List<OwnBid> shown = beside.stream()
                     .limit(SHOWN_BESIDE)
                     .flatMap(line -> line.bid().stream())
@@ -265,19 +262,37 @@ final class Placing {
                     + beside.stream()
                             .mapToInt(line -> line.id().line().hashCode())
                             .sum();
-            for (int row : rows) {
+            List<Integer> sound = rows.stream()
+                    .filter(row -> !sharesReference(wishes.get(row), firstIsFree))
+                    .sorted(Comparator.comparing(row -> row != lead))
+                    .toList();
+            for (int row : sound) {
                 Wish wish = wishes.get(row);
-                boolean sole = row == lowest && firstIsFree && !further && beside.isEmpty();
+                boolean sole = row == lead && firstIsFree && !further && beside.isEmpty();
                 List<Slip> slips = beside.isEmpty() || joins
                         ? List.of()
                         : List.of(Planner.slip(
                                 Slip.Kind.FURTHER,
                                 subject,
                                 wish.mistake("amount", curve ? BESIDE_STEPS : besideText(shown))));
-                if (!sharesReference(wish, firstIsFree)) {
-                    seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
-                }
+                seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
             }
+        }
+
+        /**
+         * The row that is sent first, and may take line 1. Machines agree on it however the file is sorted. It goes by a keyed hash
+         * where rows differ only in their amounts, unless the key must not be able to test those.
+         */
+        private int lead(List<Integer> rows) {
+            Comparator<Wish> open = Comparator.comparing(Wish::reference)
+                    .thenComparing(wish -> wish.deposit().orElse(Money.ZERO));
+            return Collections.min(
+                    rows,
+                    Comparator.comparing(
+                            wishes::get,
+                            planner.setting.writeOnly()
+                                    ? open
+                                    : open.thenComparing(wish -> view.furtherLine(wish, 0))));
         }
 
         private static String besideText(List<OwnBid> beside) {

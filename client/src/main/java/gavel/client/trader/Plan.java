@@ -37,7 +37,7 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
      * @param latest the slot of the last word on its line then, for {@link Repricing#ifLatest}
      * @param amount empty for a withdrawal, and for a bid whose amount cannot be read
      * @param beside the account's other bids on the lot that a new one would stand beside, ten at most
-     * @param slips also those that have consent. One without it stops the request, but {@link Request.Again} only leaves that bid out
+     * @param slips also those that have consent. One without it stops the request, unless the step is left out
      * @param whyLeftOut empty if the request itself left it out
      */
     public record Step(

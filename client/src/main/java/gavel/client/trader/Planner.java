@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 /**
  * Works out what a request does, from what is known. It reads no disk, clock or network. {@link Placing}, {@link Changing}, {@link Booking}
  * and {@link Carrying} make the steps, and this has what they share.
+ *
+ * <p>Validators see the drafts' order and all but their amounts, so none of that may depend on an amount. An amount may only stop
+ * the whole request, or show that a row repeats an earlier one.
  */
 final class Planner {
     /**
@@ -174,11 +177,7 @@ final class Planner {
                 : Stream.empty();
         Revision revision = above(Stream.concat(line.highest().stream(), swept), least);
         said.add(line.id());
-        if (reach != Reach.ITS_LOT
-                && line.id().line().number().isEmpty()
-                && line.isWanted()
-                && !line.top().orElseThrow().amount.equals(amount)
-                && line.ofPresentBid().stream().allMatch(line.top().orElseThrow()::saysTheSame)) {
+        if (reach != Reach.ITS_LOT && line.id().line().number().isEmpty() && line.isWanted()) {
             guard(line.id().lot());
         }
         drafts.put(
@@ -191,7 +190,8 @@ final class Planner {
                         deposit,
                         reference,
                         new Origin(timing.given(), unread),
-                        scope));
+                        scope,
+                        Optional.empty()));
     }
 
     /** A change with no read takes its date at once, and leaves it to the tally whether its bid is still there. */
@@ -214,7 +214,7 @@ final class Planner {
     }
 
     /**
-     * Goes with the first change of a further bid. A machine that has missed that bid may send the same words as a sole one,
+     * Goes with every change of a further bid. A machine that has missed that bid may send the same words as a sole one,
      * with no read. This withdrawal of line 1 overrides that, and is too low to override any bid that has its date.
      */
     void guard(String lot) {
@@ -288,7 +288,10 @@ final class Planner {
                 : terms.lot(lot).flatMap(Listing.Lot::deposit).or(setting::deposit);
     }
 
-    /** The deposit that a bid goes on with. One that had its cancelled listing's standard deposit takes this listing's. */
+    /**
+     * The deposit that a bid goes on with. One that had its cancelled listing's standard deposit takes this listing's, if that
+     * is higher. A lower one would cover only some amounts, and so let the exchange test them.
+     */
     Money depositAfter(Word bid) {
         String lot = bid.id.lot();
         boolean wasStandard = bid.listing
@@ -296,7 +299,8 @@ final class Planner {
                 .flatMap(terms -> standardDeposit(terms, lot))
                 .equals(Optional.of(bid.deposit));
         return standardDeposit(setting.terms(), lot)
-                .filter(_ -> wasStandard || setting.terms().hasLimit())
+                .filter(now -> (wasStandard && now.compareTo(bid.deposit) > 0)
+                        || setting.terms().hasLimit())
                 .orElse(bid.deposit);
     }
 
@@ -454,15 +458,6 @@ final class Planner {
                 .filter(slip -> !consent.covers(slip))
                 .distinct()
                 .toList();
-        // The close or a full lane should cut off what changes nothing.
-        Map<Boolean, List<Draft>> byRestating = drafts.values().stream()
-                .collect(Collectors.partitioningBy(draft -> view.line(draft.id())
-                        .firm()
-                        .filter(firm -> firm.amount.equals(draft.amount()) && firm.deposit.equals(draft.deposit()))
-                        .isPresent()));
-        List<Draft> inOrder = Stream.of(false, true)
-                .flatMap(restates -> byRestating.getOrDefault(restates, List.of()).stream())
-                .toList();
         resends.keySet().removeAll(drafts.keySet());
         List<String> mistakes =
                 mistakesByRow.values().stream().flatMap(List::stream).toList();
@@ -470,7 +465,7 @@ final class Planner {
                 steps,
                 mistakes,
                 unallowed,
-                inOrder,
+                List.copyOf(drafts.values()),
                 List.copyOf(resends.values()),
                 said,
                 expected,

@@ -13,8 +13,11 @@ import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,9 +43,30 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     record Book(List<Fact.Sealed> members, Entries commit) {}
 
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        Sealer sealer = new Sealer(cluster, auction);
-        return inRuns(
-                drafts, run -> facts(run, signer.apply(sealer.prepare(values(run, key, terms), writeOnly, RANDOM))));
+        return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, terms, writeOnly))));
+    }
+
+    private List<Prepared> prepare(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
+        var prepared = new IdentityHashMap<Draft, Prepared>();
+        drafts.stream()
+                .collect(Collectors.groupingBy(draft -> writeOnly
+                        || draft.original()
+                                .filter(word -> isWriteOnly(word, key))
+                                .isPresent()))
+                .forEach((hidden, alike) -> {
+                    Iterator<Prepared> entries = new Sealer(cluster, auction)
+                            .prepare(values(alike, key, terms), hidden, RANDOM)
+                            .iterator();
+                    alike.forEach(draft -> prepared.put(draft, entries.next()));
+                });
+        return drafts.stream().map(prepared::get).toList();
+    }
+
+    private boolean isWriteOnly(Word word, SigningKey key) {
+        return !word.isWithdrawal()
+                && new Sealer(cluster, word.listing.auction())
+                        .read(key, word.entry)
+                        .contains(Content.NONE);
     }
 
     Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {

@@ -272,6 +272,8 @@ final class Verdicts {
                                     + strays.map(it -> ", and " + it).orElse("")));
         } else if (doubt.isPresent()) {
             return new Judged(Verdict.UNCONFIRMED, "it has a receipt, but " + doubt.get());
+        } else if (word.exceedsItsDeposit()) {
+            return new Judged(Verdict.REFUSED, LineView.UNCOVERED);
         } else if (doubled.contains(word.id)) {
             return new Judged(Verdict.OVERRIDDEN, DOUBLED);
         } else if (isUndated(word) && line.firm().filter(Word::isUntimed).isPresent()) {

@@ -135,6 +135,13 @@ final class Word {
                 || listing.isWithdrawn(id.lot());
     }
 
+    boolean exceedsItsDeposit() {
+        return listing.terms()
+                .filter(terms -> !terms.hasLimit())
+                .flatMap(terms -> amount.filter(ask -> terms.coverCents(id.lot(), ask) > deposit.cents()))
+                .isPresent();
+    }
+
     /** Whether it is known to be in its listing's cut. */
     boolean isProven() {
         return receipt.isPresent() || revealed.isPresent();

@@ -22,6 +22,7 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -366,7 +367,11 @@ final class PaperAuction {
             }
             restarted = false;
             View view = view();
-            Dating dating = new Dating(view, new Timing(moment(timeNs + 1), moment(timeNs + 1), timeNs, true, true));
+            Dating dating = new Dating(
+                    view,
+                    new Timing(moment(timeNs + 1), moment(timeNs + 1), timeNs, true, true),
+                    BigInteger.valueOf(funds.cents())
+                            .subtract(view.present().holdings().cents()));
             for (Words listing : view.listings()) {
                 List<Draft> drafts = listing.untimed().stream()
                         .flatMap(word -> dating.follow(word).stream())

@@ -347,13 +347,15 @@ class RemaindersTest {
     }
 
     @Test
-    void aNewPriceThatFollowsKeepsTheBooksLowerDeposit() {
+    void aNewPriceThatFollowsKeepsTheBooksLowerDepositIfTheRestIsSpent() {
+        auction.funds = money(700);
         main.send(place(wish("north", 100, "a")));
         other.send(new Request.Book(List.of(
                 Wish.of("north", money(90), Optional.of(money(200)), "a").onLine("2"))));
+        other.send(place("south", 70));
         main.send(Way.UNREAD, replace("a", 50));
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(main.setting(Way.CONFIRMED).funds().heldCents()).isEqualTo(20_000);
+        assertThat(auction.standing()).containsExactly("north 50", "south 70");
+        assertThat(main.setting(Way.CONFIRMED).funds().heldCents()).isEqualTo(70_000);
     }
 
     @Test

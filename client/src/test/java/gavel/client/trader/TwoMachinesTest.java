@@ -457,7 +457,8 @@ class TwoMachinesTest {
                 money(500),
                 "",
                 Origin.ELSEWHERE,
-                Scope.LINE);
+                Scope.LINE,
+                Optional.empty());
         thief.carryOut(
                 Way.CONFIRMED,
                 setting,
