@@ -127,6 +127,12 @@ def test_a_book_in_doubt_is_not_listed(server, auction, state, doubt):
         auction.book()
 
 
+def test_a_void_bid_is_not_listed_after_the_result(server, auction):
+    bids = [{"state": "revealed", "status": status} for status in ("revoked", "suspended", "lot_withdrawn")]
+    server.answer = 200, {"auction": AUCTION, "bids": bids, "caveats": {"alerts": []}}
+    assert auction.book() == []
+
+
 def test_a_generator_that_is_given_again_withdraws_nothing(server, auction):
     rows = (row for row in [ROW])
     server.answer = 500, {"detail": "a bug"}

@@ -109,7 +109,12 @@ class Auction:
             raise NeedsAttention("\n".join(caveats["alerts"]))
         if "waiting" in states:
             raise NeedsAttention("the auction was postponed, and bids from before do not count: set the book again")
-        return [Bid(**self._bid(bid)) for bid in answer["bids"] if bid["state"] in ("acknowledged", "revealed")]
+        return [
+            Bid(**self._bid(bid))
+            for bid in answer["bids"]
+            if bid["state"] in ("acknowledged", "revealed")
+            and bid.get("status") not in ("revoked", "suspended", "lot_withdrawn")
+        ]
 
     def statement(self) -> Statement:
         """Every bid with its state, also when `book` would raise."""
@@ -119,7 +124,9 @@ class Auction:
             for bid in answer["bids"]
         ]
         caveats = answer["caveats"]
-        return Statement(bids, _money(answer.get("exposure")), caveats.get("doubt"), caveats["alerts"])
+        return Statement(
+            bids, _money(answer.get("exposure")), caveats.get("doubt"), caveats["alerts"], caveats["notes"]
+        )
 
     def awards(self, timeout: float = math.inf) -> list[Award]:
         """Waits for the verified result, through outages too. It raises TimeoutError after `timeout` seconds."""

@@ -58,6 +58,7 @@ class Statement:
     exposure: Decimal | None
     doubt: str | None
     alerts: list[str]
+    notes: list[str]
 
 
 @dataclass(frozen=True)

@@ -22,6 +22,7 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.file.DurableFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A program that keeps its {@link Bids}, as the desk does, while commands are given on another machine. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -62,6 +65,32 @@ class RunningProgramTest {
     @AfterEach
     void stop() {
         venue.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFaultAfterTheSendingIsNoRefusal(boolean asBook) {
+        List<Wish> wishes = List.of(wish("north", 200, 500));
+        Path halfCopied = player.home.resolve("key-2.json");
+        Outcome outcome = bids.send(
+                asBook ? new Request.Book(wishes) : new Request.Place(wishes),
+                Consent.NONE,
+                (_, _) -> DurableFiles.write(halfCopied, new byte[0]));
+        assertThat(outcome.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
+        assertThat(outcome.caveats().doubt().orElseThrow()).contains("key-2.json");
+    }
+
+    @Test
+    void itsListIsInDoubtWhileABookOfItsOwnMayYetCount() {
+        place("north", 50, 500);
+        List<Wish> book = List.of(wish("north", 200, 500));
+        var _ = player.during(
+                Set.of(Fault.HELD, Fault.COMMIT),
+                () -> bids.send(new Request.Book(book), Consent.NONE, Progress.NONE, Duration.ofSeconds(5)));
+        assertThat(bids.statement(Progress.NONE).caveats().doubt()).isPresent();
+
+        bids.set(book, Consent.NONE, Progress.NONE);
+        assertThat(bids.statement(Progress.NONE).caveats().doubt()).isEmpty();
     }
 
     @Test

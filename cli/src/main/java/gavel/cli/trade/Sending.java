@@ -133,9 +133,7 @@ abstract class Sending extends TraderAction {
     static boolean isAmiss(Outcome.Row row) {
         return switch (row.verdict()) {
             case DONE -> false;
-            // A withdrawal that was passed over leaves a bid on its line.
-            case PASSED_OVER -> row.step().amount().isEmpty();
-            case UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
+            case PASSED_OVER, UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
             case LEFT_OUT -> row.step().whyLeftOut().isPresent();
         };
     }

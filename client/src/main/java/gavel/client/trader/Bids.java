@@ -46,7 +46,14 @@ public final class Bids {
 
     /** The same, but it stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
-        return new Command(trader, consent, progress, patience).send(auction, request);
+        boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
+        try {
+            return new Command(trader, consent, progress, patience).send(auction, request);
+        } finally {
+            if (isBook) {
+                trader.booksUnderWay.remove(auction.id);
+            }
+        }
     }
 
     public Outcome place(List<Wish> wishes, Consent consent, Progress progress) {
@@ -252,6 +259,16 @@ public final class Bids {
                         .toList(),
                 view.earlier(),
                 auction.exposure(view),
-                auction.caveats(view, reading, List.of(), notes)));
+                auction.caveats(view, reading, List.of(), notes).orInDoubt(pendingBook(view))));
+    }
+
+    private Optional<String> pendingBook(View view) {
+        if (trader.booksUnderWay.contains(auction.id)) {
+            return Optional.of("a book is being set");
+        }
+        return Optional.of("a book from this folder may yet count: set a book to settle that")
+                .filter(_ -> view.staged().values().stream()
+                        .flatMap(lines -> lines.values().stream())
+                        .anyMatch(Word::isOwn));
     }
 }

@@ -10,6 +10,7 @@ import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -79,6 +80,35 @@ final class Command {
             var _ = addressed.trader.stores.flush();
             throw refusal(stored.planned(), reading);
         }
+        try {
+            return sendStored(stored, request, read);
+        } catch (BookNotSet e) {
+            throw e;
+        } catch (RuntimeException e) {
+            return brokenOff(stored, e);
+        }
+    }
+
+    /** Callers take an exception to mean that nothing has changed, so none may pass once the entries are stored. */
+    private static Outcome brokenOff(Stored stored, RuntimeException fault) {
+        Optional<String> why = Optional.of("it broke off after it was stored: "
+                + Objects.requireNonNullElse(fault.getMessage(), fault.toString()));
+        return stored.auction()
+                .look(view -> new Outcome(
+                        view.auction(),
+                        stored.planned().steps().stream()
+                                .map(step -> new Outcome.Row(
+                                        step,
+                                        Outcome.Verdict.UNCONFIRMED,
+                                        view.line(Verdicts.line(step))
+                                                .bid()
+                                                .map(bid -> bid.answering(step.reference(), true)),
+                                        why))
+                                .toList(),
+                        new Caveats(why, Optional.empty(), List.of(), List.of())));
+    }
+
+    private Outcome sendStored(Stored stored, Request request, Read read) {
         if (stored.planned().together()) {
             return new Committing(stored, progress, patience).deliver();
         }

@@ -12,9 +12,11 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.LotResult;
 import gavel.wire.Digest;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,6 +32,9 @@ public final class Trader {
     final Keys keys;
     final Stores stores;
     final Catalogue catalogue;
+
+    /** The auctions of the books that are being set, once for each. */
+    final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
     private final AccountFolder folder;
     private final Supplier<Moment> given;
