@@ -17,3 +17,5 @@ Letting each validator choose the latest book would save a round trip. But its i
 Entries outside sets are never skipped.
 
 **Tests.** `StandbyTest`, in which `itSendsABidWithoutReadingTheSweptBook` is expected to fail.
+
+On four busy cores the tester's script needed a later close to set its 40 books. The withdrawal then took 6 s.

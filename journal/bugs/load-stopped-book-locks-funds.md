@@ -7,3 +7,5 @@
 **Cause, fix and cost.** They are those of [the interrupted book](bidder-interrupted-book-blocks-next.md). Each failed repeat was one more uncommitted book.
 
 **Tests.** `StoppedBooksTest`, and `BookTest.anAbandonedSetHoldsNothingUnlessItsCommitComesAfterAll`.
+
+The tester's script waited for the stopped rows to hold funds. That step now waits until another folder sees them.

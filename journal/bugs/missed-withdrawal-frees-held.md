@@ -7,4 +7,8 @@ with exit 0. The bid then won and was charged.
 
 **Cause.** `Allotment.admit` counts an entry of the validator's own lane as certain before it has a vote, and the cut does not undo that. The client's copies had put the withdrawal in several lanes.
 
-**Not fixed.** `MissedWithdrawalTest` shows it.
+**Fix.** A validator enters its own changes, withdrawals and commits as doubts, as it does those of a stalled lane. They free nothing until their batch is firm.
+
+**Cost.** The validator that took a withdrawal frees its deposit a round later, when the others do. A bid that needs that money meanwhile is told `busy`, and its client sends it again.
+
+**Test.** `MissedWithdrawalTest`.

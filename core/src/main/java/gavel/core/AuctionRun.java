@@ -122,7 +122,9 @@ final class AuctionRun {
     /** From the close entry on, an earlier boot may have vouched for the rows as well as the batches. */
     boolean isRefilled() {
         return auction.stage() == Stage.OPEN
-                ? lanes.inheritance().isRefilled() && lanes.inheritance().holdsVotesInFlight()
+                ? lanes.inheritance().isRefilled()
+                        && lanes.inheritance().holdsVotesInFlight()
+                        && lanes.inheritance().isFiledIn(lanes.firm())
                 : tallying.finished();
     }
 

@@ -83,7 +83,12 @@ public final class Allotment {
         Optional<Reason> refusal = objection(account, effect, need, supply);
         if (refusal.isEmpty()) {
             lease.take(need, supply);
-            book.get().count(slot, entry, 0);
+            if (effect.kind() == Book.Kind.BID) {
+                book.get().count(slot, entry, 0);
+            } else {
+                // The cut may yet leave it out, so it frees nothing until its batch is firm.
+                book.get().hold(slot, entry, 0);
+            }
         } else if (isForRoom(refusal.get()) && !effect.isCopy()) {
             lastRefused.put(account, source);
         }

@@ -61,7 +61,7 @@ public final class Book implements DepositCounter {
      */
     record Effect(Kind kind, boolean isCopy, long addedCents) {}
 
-    /** A line's doubts that override its top: the greatest of them, and their largest deposit. */
+    /** A line's doubts that override its top: the greatest of them, and their largest deposit as a top has it. */
     private record Doubt(Precedence greatest, long cents) {
         Doubt and(Doubt other) {
             return new Doubt(
@@ -266,7 +266,7 @@ public final class Book implements DepositCounter {
             } else if (isCertain) {
                 raise(line, entry);
             } else if (rises(line, precedence)) {
-                doubts.merge(line, new Doubt(precedence, cents), Doubt::and);
+                doubts.merge(line, new Doubt(precedence, entry.deposit()), Doubt::and);
             }
             keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
             keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
@@ -364,7 +364,9 @@ public final class Book implements DepositCounter {
     private boolean mayShowABid(int line) {
         return line != NONE
                 && (lines.top(line).filter(top -> top.deposit() != WITHDRAWN).isPresent()
-                        || doubt(line).isPresent()
+                        || doubt(line)
+                                .filter(doubt -> doubt.cents() != WITHDRAWN)
+                                .isPresent()
                         || stagedCents(line) != WITHDRAWN);
     }
 
@@ -372,8 +374,9 @@ public final class Book implements DepositCounter {
         if (line == NONE || withdrawnLots.get(lines.lot(line))) {
             return 0;
         }
-        long undecidedCents =
-                Math.max(stagedCents(line), doubt(line).map(Doubt::cents).orElse(0L));
+        long undecidedCents = Math.max(
+                stagedCents(line),
+                doubt(line).map(doubt -> Math.max(0, doubt.cents())).orElse(0L));
         Optional<Top> top = lines.top(line);
         return top.isPresent() ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
     }

@@ -31,7 +31,7 @@ class DepositsTest {
     void depositsInOtherLanesCountAndAReplacementFreesItsOwn() {
         bench.makeFirm(first(bidOn(1, 1, FUNDS)), 5);
         assertThat(bench.submit(bidOn(2, 1, 1)).words()).containsExactly("insufficient_funds");
-        bench.submit(bidOn(1, 2, 600));
+        makeFirmHere(bidOn(1, 2, 600));
         assertThat(bench.heldCents(0)).isEqualTo(600);
     }
 
@@ -39,7 +39,7 @@ class DepositsTest {
     void aPlainBidIsOnTheLineThatItsSlotBeginsWith() {
         Entries bid = bid(FUNDS);
         bench.submit(bid);
-        bench.submit(bidOn(ACCOUNT, Line.startOf(slot(bid)), 0, 600));
+        makeFirmHere(bidOn(ACCOUNT, Line.startOf(slot(bid)), 0, 600));
         assertThat(bench.heldCents(0)).isEqualTo(600);
     }
 
@@ -47,18 +47,18 @@ class DepositsTest {
     void eachRevisionUsesTheDepositOfTheOneBeforeAndALateOneHoldsNothing() {
         bench.submit(bidOn(1, 1, FUNDS));
         bench.submit(bidOn(1, 2, FUNDS - 1));
-        bench.submit(bidOn(1, 4, FUNDS - 10));
+        makeFirmHere(bidOn(1, 4, FUNDS - 10));
         assertThat(bench.heldCents(0)).isEqualTo(FUNDS - 10);
         bench.submit(bidOn(1, 3, 2 * FUNDS));
         assertThat(bench.heldCents(0)).isEqualTo(FUNDS - 10);
-        bench.submit(withdrawal(1, 5));
+        makeFirmHere(withdrawal(1, 5));
         assertThat(bench.heldCents(0)).isZero();
         assertThat(bench.ownEntries().count()).isEqualTo(5);
     }
 
     @Test
     void aWithdrawalOfALineWithNoBidIsTakenAndAHeldBidThenHoldsNothing() {
-        bench.submit(withdrawal(1, 2));
+        makeFirmHere(withdrawal(1, 2));
         assertThat(bench.ownEntries().count()).isOne();
         bench.makeFirm(first(bidOn(1, 1, FUNDS)), 5);
         assertThat(bench.heldCents(0)).isZero();
@@ -83,7 +83,7 @@ class DepositsTest {
         bench.certify(two, 6);
         bench.run(2_500);
         assertThat(bench.heldCents(0)).isEqualTo(9);
-        bench.submit(bidOn(1, 3, 3));
+        makeFirmHere(bidOn(1, 3, 3));
         assertThat(bench.heldCents(0)).isEqualTo(3);
     }
 
@@ -135,6 +135,10 @@ class DepositsTest {
         bench.certify(two, 6);
         bench.run(2_500);
         return two;
+    }
+
+    private void makeFirmHere(Entries entry) {
+        assertThat(ChangesTest.send(bench, entry)).containsExactly("receipt");
     }
 
     private void sayHeight(int peer, int number) {

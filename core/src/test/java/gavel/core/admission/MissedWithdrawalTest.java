@@ -9,13 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.bidding.Bench;
 import gavel.protocol.lane.Batch;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MissedWithdrawalTest {
     @Test
-    @ExpectedToFail(
-            value = "a validator takes the entries of its own lane as certain",
-            withExceptions = AssertionError.class)
     void aWithdrawalThatTheCutLeavesOutFreesNothing() {
         Bench bench = new Bench();
         Batch recording = bench.makeFirm(first(bidOn(1, 1, 7)), 5);
