@@ -59,6 +59,7 @@ class StaleAnswersTest {
             Urls.SUCCESSOR,
             Urls.HANDOVER,
             Urls.INHERITANCE,
+            Urls.barredKey(".*"),
             Urls.inheritedName(".*")));
 
     @TempDir
@@ -218,14 +219,26 @@ class StaleAnswersTest {
     void aReadOfTheLibraryFailsUnlessItIsGivenADoubt() {
         SigningKey key = cluster.folder().exchange();
         Map<String, Function<Reader, CompletableFuture<?>>> reads = Map.of(
-                "auctions", Reader::auctions,
-                "auction", reader -> reader.auction(name),
-                "successor", Reader::successor,
-                "isInheritedName", reader -> reader.isInheritedName(name),
-                "account", reader -> reader.account(name, key),
-                "countedAccount", reader -> reader.countedAccount(name, key),
-                "balances", reader -> reader.balances(key, Optional.empty()),
-                "countedBalances", reader -> reader.countedBalances(key));
+                "auctions",
+                Reader::auctions,
+                "auction",
+                reader -> reader.auction(name),
+                "successor",
+                Reader::successor,
+                "handover",
+                Reader::handover,
+                "isBarred",
+                reader -> reader.isBarred(key.verifyingKey()),
+                "isInheritedName",
+                reader -> reader.isInheritedName(name),
+                "account",
+                reader -> reader.account(name, key),
+                "countedAccount",
+                reader -> reader.countedAccount(name, key),
+                "balances",
+                reader -> reader.balances(key, Optional.empty()),
+                "countedBalances",
+                reader -> reader.countedBalances(key));
         List<String> covered = new ArrayList<>(reads.keySet());
         // What is proved, what is final, one validator's word, and what does not come from the ledger.
         covered.addAll(List.of(

@@ -3,6 +3,7 @@ package gavel.client;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Names;
@@ -109,7 +110,7 @@ public final class Reader {
     }
 
     /** The proof of this cluster's handover, if it has made one. */
-    CompletableFuture<Optional<HandoverProof>> handover() {
+    public CompletableFuture<Optional<HandoverProof>> handover() {
         return inquire(0, Call.get(Urls.HANDOVER), reply -> {
                     Optional<HandoverProof> proof =
                             reply.as(Replies.Handover.class).proof();
@@ -134,6 +135,12 @@ public final class Reader {
     public CompletableFuture<Boolean> isInheritedName(String auction) {
         Call call = Call.get(Urls.inheritedName(Names.check("auction", auction)) + recovering("?"));
         return Futures.map(ask(0, call, Replies.InheritedName.class).agreed(), Replies.InheritedName::used);
+    }
+
+    /** Whether the exchange has revoked this key, or suspended its account. */
+    public CompletableFuture<Boolean> isBarred(VerifyingKey key) {
+        return Futures.map(
+                ask(0, Call.get(Urls.barredKey(key)), Replies.BarredKey.class).agreed(), Replies.BarredKey::barred);
     }
 
     /** The certified checkpoint that ends the log, if this validator has it. */

@@ -123,9 +123,8 @@ public final class AccountCommand {
 
         @Override
         protected Exit run(Client client, Trader trader) {
-            var successor = client.reader().despite(doubt()).successor();
+            requireCurrent(Futures.await(client.reader().despite(doubt()).successor()));
             AccountInfo account = trader.countedAccount(doubt());
-            requireCurrent(Futures.await(successor));
             Balance balance = account.balance();
             Means means =
                     Means.read(trader, account, account.admissions().isEmpty() ? List.of() : trader.auctions(doubt()));

@@ -1,17 +1,22 @@
 package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Commands;
 import gavel.cli.Gavel;
 import gavel.cli.Served;
 import gavel.client.Credential;
+import gavel.client.FoundEntries;
 import gavel.client.Futures;
 import gavel.client.Network;
+import gavel.client.Reader;
 import gavel.client.Successors;
+import gavel.client.trader.AccountFolder;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
@@ -19,6 +24,8 @@ import gavel.protocol.file.KeyFile;
 import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.log.Block;
+import gavel.protocol.tally.Summary;
+import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -36,7 +43,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
@@ -238,6 +247,33 @@ class FollowingHandoversTest {
                                     + auctions.required(0).required("id").asText() + "/awards")
                             .body())
                     .contains("44.00");
+        }
+    }
+
+    @Test
+    void aKeyThatIsBarredLaterReadsNothingFromAnOldCluster() {
+        SigningKey key = AccountFolder.open(folder.resolve("bert")).keys().getFirst();
+        try (Network network = new Network(first)) {
+            Reader reader = network.client().reader();
+            AuctionInfo secret = Futures.await(reader.auction("secret"));
+            Summary summary = Futures.await(reader.lot(secret.id(), 0)).summary();
+            Supplier<FoundEntries> entries =
+                    () -> Futures.await(reader.entries(secret, "bert", key, List.of(), Futures.PATIENCE));
+            Digest slot = entries.get().entries().slot(secret.id(), 0, 0);
+            List<Runnable> reads = List.of(
+                    () -> entries.get().complete(),
+                    () -> Futures.await(reader.as(key).fates(summary, 0, List.of(slot))),
+                    () -> Futures.await(reader.account("bert", key)));
+
+            order(3, "suspend bert");
+            reads.forEach(read -> assertThatThrownBy(read::run).hasMessageContaining("suspended"));
+            order(3, "readmit bert");
+            reads.forEach(Runnable::run);
+            order(
+                    3,
+                    "change-key bert --revoke "
+                            + SigningKey.generate(new Random(1)).verifyingKey());
+            reads.forEach(read -> assertThatThrownBy(read::run).hasMessageContaining("revoked"));
         }
     }
 

@@ -45,11 +45,13 @@ final class Access {
 
     private final Backend backend;
     private final AuctionRoutes auctions;
+    private final LaterBars laterBars;
 
     /** Only of listed auctions, since a listing is too large to decode for each request. */
     private final Map<Digest, Terms> known = new ConcurrentHashMap<>();
 
-    Access(Backend backend, AuctionRoutes auctions) {
+    Access(Backend backend, AuctionRoutes auctions, LaterBars laterBars) {
+        this.laterBars = laterBars;
         this.backend = backend;
         this.auctions = auctions;
     }
@@ -86,7 +88,10 @@ final class Access {
                                     .name();
                             // A row with no name has no amount either. It may be the reader's, under a key that this
                             // auction does not take.
-                            step.accept(account -> account.equals(own) || account.isEmpty());
+                            laterBars.unlessBarred(
+                                    request,
+                                    pass.key(),
+                                    () -> step.accept(account -> account.equals(own) || account.isEmpty()));
                         })));
     }
 
@@ -116,10 +121,12 @@ final class Access {
                 pass,
                 Pass.LIFE,
                 () -> withLedger(request, () -> {
-                    if (!isExchange(pass)) {
-                        refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
+                    if (isExchange(pass)) {
+                        step.run();
+                        return;
                     }
-                    step.run();
+                    refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
+                    laterBars.unlessBarred(request, pass.key(), step);
                 }));
     }
 

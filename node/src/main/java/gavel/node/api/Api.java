@@ -38,6 +38,7 @@ public final class Api implements AutoCloseable {
 
     private final Backend backend;
     private final Access access;
+    private final LaterBars laterBars;
     private final List<Route> routes;
     private final Predicate<Incoming> filter;
     private final Consumer<Overload> onBusy;
@@ -52,9 +53,10 @@ public final class Api implements AutoCloseable {
         this.onBusy = metrics::overloaded;
         this.filter = filter;
         this.backend = new Backend(validator, core, () -> monitor.closesWithin(RUSH));
-        OwnEntryRoute ownEntries = new OwnEntryRoute(backend);
+        this.laterBars = new LaterBars(backend);
+        OwnEntryRoute ownEntries = new OwnEntryRoute(backend, laterBars);
         AuctionRoutes auctions = new AuctionRoutes(backend);
-        this.access = new Access(backend, auctions);
+        this.access = new Access(backend, auctions, laterBars);
         BidRoutes bids = new BidRoutes(backend, access, metrics);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         ConnectionRoutes connection = new ConnectionRoutes(backend);
@@ -82,6 +84,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.HANDOVER, audit::handover).openTo(ANYONE),
                 get(Urls.INHERITANCE, audit::inheritance).openTo(ANYONE),
                 get(Urls.inheritedName(":auction"), audit::inheritedName).openTo(ANYONE),
+                get(Urls.barredKey(":key"), audit::barredKey).openTo(ANYONE),
                 get(Urls.checkpoint(":height"), audit::checkpoint).openTo(AUDITOR),
                 get(Urls.snapshotPage(":height", ":page"), audit::snapshotPage),
                 get(AUCTION + "/listing", auctions::listing).openTo(ANYONE),
@@ -136,6 +139,7 @@ public final class Api implements AutoCloseable {
     @Override
     public void close() {
         backend.close();
+        laterBars.close();
     }
 
     private void start(Route route, Request request) {

@@ -1,11 +1,14 @@
 package gavel.node.api;
 
+import gavel.client.Imports;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.LogArchive;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
@@ -72,8 +75,25 @@ final class AuditRoutes {
                 request,
                 () -> request.reply(new Replies.Handover(backend.ledger()
                         .successor()
-                        .map(_ -> new HandoverProof(
-                                log().block(backend.ledger().height()).orElseThrow(AuditRoutes::notHeld))))));
+                        .map(_ -> handover(backend, backend.ledger().height())))));
+    }
+
+    /** @param height that of the log's last block */
+    static HandoverProof handover(Backend backend, long height) {
+        return new HandoverProof(
+                backend.validator().log().archive().block(height).orElseThrow(AuditRoutes::notHeld));
+    }
+
+    void barredKey(Request request) {
+        VerifyingKey key = Request.parse("the path", () -> Imports.key(request.path("key")));
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.BarredKey(backend.ledger().isRevoked(key)
+                        || backend.ledger()
+                                .account(key)
+                                .filter(Account::suspended)
+                                .isPresent())));
     }
 
     void inheritance(Request request) {

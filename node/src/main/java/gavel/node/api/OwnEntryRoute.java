@@ -46,6 +46,7 @@ final class OwnEntryRoute {
     private record Granted(Asked asked, String account, AuctionKeys keys, boolean hasLines) {}
 
     private final Backend backend;
+    private final LaterBars laterBars;
     private final Self self;
     private final Bodies bodies = new Bodies(
             Limits.KNOWN_PREFIXES * Long.BYTES + OVERHEAD_BYTES,
@@ -60,7 +61,8 @@ final class OwnEntryRoute {
     private final ReadingThread endedThread;
     private final EndedIndexes ended;
 
-    OwnEntryRoute(Backend backend) {
+    OwnEntryRoute(Backend backend, LaterBars laterBars) {
+        this.laterBars = laterBars;
         this.backend = backend;
         this.self = backend.validator().self();
         this.core = backend.queueForCore(Backend.TURN, WAITING_BYTES);
@@ -154,7 +156,8 @@ final class OwnEntryRoute {
         AuctionKeys keys = ledger.keys(account, asked.auction());
         Optional<Ended> end = ledger.ended(asked.auction());
         if (end.isPresent()) {
-            answerEnded(request, new Granted(asked, account.name(), keys, ledger.hadLines(end.get())), end.get());
+            Granted granted = new Granted(asked, account.name(), keys, ledger.hadLines(end.get()));
+            laterBars.unlessBarred(request, asked.question().key(), () -> answerEnded(request, granted, end.get()));
         } else {
             boolean hasLines = ledger.auction(asked.auction()).orElseThrow().hasLines();
             answerLive(request, new Granted(asked, account.name(), keys, hasLines));

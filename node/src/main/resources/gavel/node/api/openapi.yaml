@@ -603,6 +603,19 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Inheritance"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/barred-keys/{key}:
+    get:
+      operationId: barredKey
+      summary: Whether a key is revoked or its account suspended, which a cluster that has handed over asks before it lets that key read
+      parameters:
+        - {name: key, in: path, required: true, description: A public key., schema: {type: string}}
+      responses:
+        "200":
+          description: It has no proof, so believe 2q - n validators.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.BarredKey"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/inherited-names/{auction}:
     get:
       operationId: inheritedName
@@ -1665,6 +1678,11 @@ components:
       properties:
         balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
         next: {type: integer}
+    Replies.BarredKey:
+      type: object
+      required: [barred]
+      properties:
+        barred: {type: boolean}
     Replies.Batches:
       type: object
       required: [batches]

@@ -271,7 +271,23 @@ class ApiTest {
                 "ownEntries",
                 Wire.encode(EntryQuestion.sign(cluster, auction, ANNA, question)));
         Map<String, Object> values = new HashMap<>(Map.of(
-                "auction", auction, "lot", 1, "lots", "0,1", "account", "anna", "chunk", 0, "page", 0, "from", 1, "to",
+                "auction",
+                auction,
+                "lot",
+                1,
+                "lots",
+                "0,1",
+                "key",
+                LocalRoster.EXCHANGE.verifyingKey().toString(),
+                "account",
+                "anna",
+                "chunk",
+                0,
+                "page",
+                0,
+                "from",
+                1,
+                "to",
                 3));
         values.put("height", awaitJson(Urls.auction(auction) + "/end", null).getLong("endedAt"));
         ReceiptHeader batch =

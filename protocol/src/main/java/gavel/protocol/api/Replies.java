@@ -87,6 +87,9 @@ public final class Replies {
     /** Whether a cluster before a handover had an auction of the name asked about. */
     public record InheritedName(boolean used) {}
 
+    /** Whether the key asked about is revoked, or is a suspended account's. */
+    public record BarredKey(boolean barred) {}
+
     /** How many blocks the log has, counting every one that was committed before the request. */
     public record Height(long height) {}
 

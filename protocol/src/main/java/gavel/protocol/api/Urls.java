@@ -48,6 +48,10 @@ public final class Urls {
         return "/v1/log/inherited-names/" + auction;
     }
 
+    public static String barredKey(Object key) {
+        return "/v1/log/barred-keys/" + key;
+    }
+
     public static String listing(Digest auction) {
         return auction(auction) + "/listing";
     }
