@@ -73,6 +73,7 @@ final class Carrying {
         listings.stream()
                 .flatMap(listing -> listing.unproven().stream())
                 .filter(word -> word.isOwn() && view.line(word.id).awaits(word) && due.test(word))
+.filter(word -> !wouldPublish(word))
                 .filter(word -> word.isWithdrawal()
                         || !word.listing.hasLimit()
                         || view.present().hasLimit())
@@ -140,7 +141,10 @@ final class Carrying {
             return;
         }
         if (view.counts(word)) {
-            planner.send(word);
+            // A sweep from another line would be taken for that line's word.
+            if (word.id.equals(line.id()) || !word.isProven()) {
+                planner.send(word);
+            }
             return;
         }
         // A sweep from elsewhere is copied as a withdrawal of this line's bid.
