@@ -50,9 +50,12 @@ final class FolderLock {
     }
 
     synchronized void hold(Runnable work) {
+        boolean hasBegun = false;
         try (FileChannel file = FileChannel.open(
                 folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            if (!take(file)) {
+            boolean isTaken = take(file);
+            hasBegun = true;
+            if (!isTaken) {
                 work.run();
                 return;
             }
@@ -65,7 +68,10 @@ final class FolderLock {
                 pulsing.cancel(false);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            // Later only the closing can fail, which undoes none of the work.
+            if (!hasBegun) {
+                throw Journal.nothingSent(folder.resolve("lock"), new UncheckedIOException(e));
+            }
         }
     }
 

@@ -125,9 +125,13 @@ final class Journal {
         try {
             append(facts, true);
         } catch (UncheckedIOException e) {
-            throw new UncheckedIOException(
-                    new IOException("nothing was sent, and the bids are as they were, since " + unwritten(e), e));
+            throw nothingSent(path, e);
         }
+    }
+
+    static UncheckedIOException nothingSent(Path file, UncheckedIOException e) {
+        return new UncheckedIOException(
+                new IOException("nothing was sent, and the bids are as they were, since " + unwritten(file, e), e));
     }
 
     /** For what can be read from the cluster again. The next {@link #flush} writes it. */
@@ -145,11 +149,11 @@ final class Journal {
             }
             return Optional.empty();
         } catch (UncheckedIOException e) {
-            return Optional.of(unwritten(e));
+            return Optional.of(unwritten(path, e));
         }
     }
 
-    private String unwritten(UncheckedIOException e) {
+    private static String unwritten(Path path, UncheckedIOException e) {
         return "the file %s could not be written (%s)"
                 .formatted(path, Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
