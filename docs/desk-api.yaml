@@ -11,6 +11,8 @@ info:
     known. Status 200 alone confirms nothing: read the `verdict`, and the `caveats` where there are any.
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
+
+    An instruction is dropped if its caller hangs up, or stops asking with its ticket, before the desk has read the validators.
 security: [{token: []}]
 paths:
   /api/proof:
@@ -45,7 +47,7 @@ paths:
     post:
       operationId: setBook
       summary: Makes the account's bids equal to the rows, all or nothing. With no rows it withdraws every bid.
-      parameters: [{$ref: "#/components/parameters/auction"}]
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/given"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Book"}}}}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Booked"}}}}
@@ -92,7 +94,7 @@ paths:
     post:
       operationId: send
       summary: Carries out an instruction, and gives a verdict for each bid.
-      parameters: [{$ref: "#/components/parameters/auction"}]
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/given"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Form"}}}}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
@@ -131,6 +133,7 @@ components:
     token: {type: http, scheme: bearer}
   parameters:
     auction: {name: auction, in: path, required: true, description: The auction's id., schema: {$ref: "#/components/schemas/Digest"}}
+    given: {name: Gavel-Given, in: header, description: This machine's time when the call was made. A call that is held up then overrides nothing that was said meanwhile., schema: {$ref: "#/components/schemas/Time"}}
     kind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     ticket: {name: ticket, in: path, required: true, schema: {type: string}}
     name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}

@@ -79,9 +79,10 @@ class Auction:
         It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
         `allow` names the kinds of slip that are meant.
         """
+        given_ns = time.time_ns()
         encoded = encode(rows, lambda lot: self._deliveries.get(lot))
         try:
-            answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)})
+            answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)}, given_ns)
         except Declined:
             with suppress(Declined, Unconfirmed):
                 self._require_held(self._info())

@@ -60,7 +60,6 @@ class UnmeantBidsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an unread book puts the reference on another line", withExceptions = AssertionError.class)
     void aDelayedBookDoesNotDoubleAStepThatWasRepricedAfterIt() throws IOException {
         Path other = Market.copy(home);
         var _ = bids(other).refresh(Progress.NONE);

@@ -8,9 +8,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Of two instructions for one bid the later stands, whatever the clocks and the delays. */
 class OrderOfInstructionsTest {
     @Test
-    @ExpectedToFail(
-            value = "a sleep of under 30 s is taken for a correction of the clock",
-            withExceptions = AssertionError.class)
     void aShortSleepDoesNotPutAChangeAfterALaterOne() {
         check("""
                 main> place north 30
@@ -21,7 +18,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the stopwatch is trusted to one part in 10,000", withExceptions = AssertionError.class)
     void aSlewedClockDoesNotPutAChangeAfterALaterOne() {
         check("""
                 main> place north 30
@@ -44,9 +40,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a day of allowance for drift makes a date 8.6 s early",
-            withExceptions = AssertionError.class)
     void aReadOfYesterdayDoesNotPutAChangeBeforeAnEarlierOne() {
         check("""
                 main> place north 30

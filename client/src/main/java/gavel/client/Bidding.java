@@ -65,7 +65,7 @@ public final class Bidding {
 
     /**
      * The revision for an instruction that is given now, by the validators' time. Raise it {@link Revision#above above}
-     * those that its line already has. It fails without a quorum, unless one has given its time in the last minute.
+     * those that its line already has. It asks a quorum, and fails without one.
      */
     public CompletableFuture<Revision> revision() {
         return Futures.map(client.clock().readNs(), Revision::at);

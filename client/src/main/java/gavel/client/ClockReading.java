@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -39,6 +40,7 @@ final class ClockReading {
     private static final Duration SLOW = Duration.ofSeconds(1);
 
     private final List<Sample> samples;
+    private final int overlap;
     private final Moment began;
 
     // What an honest clock is known to have passed, and what one is known not to have, as they stood when it began.
@@ -55,13 +57,13 @@ final class ClockReading {
      */
     ClockReading(List<Sample> samples, int overlap, Moment began, Optional<ClockReading> before) {
         this.samples = List.copyOf(samples);
+        this.overlap = overlap;
         this.began = began;
         this.took = Duration.ofNanos(
                 samples.stream().mapToLong(Sample::answeredNs).max().orElseThrow() - began.stopwatchNs());
         long readNs = Figures.<Long>of(samples.stream().map(sample -> sample.leastNs(began)), overlap)
                 .reached();
-        long keptNs =
-                before.map(it -> it.passedNs + it.began.leastNsUntil(began)).orElse(readNs);
+        long keptNs = before.map(it -> it.passedNs(began)).orElse(readNs);
         this.passedNs = Math.clamp(keptNs, readNs, readNs + took.toNanos());
         // Two readings that were on their way together may be late for one reason.
         this.loose = took.compareTo(SLOW) > 0
@@ -90,7 +92,28 @@ final class ClockReading {
         return began.runsTo(now);
     }
 
-    /** The latest time that some honest validator's clock is known to have passed. */
+    /** The time when it began, by this reading alone, however the stopwatch was slewed. */
+    TimeBounds bounds() {
+        long leastNs = leastNs(began);
+        long mostNs =
+                carried(Sample::askedNs, asked -> asked.mostNsUntil(began)).notExceeded();
+        // Honest clocks differ, and the two may be different validators'.
+        return new TimeBounds(began, leastNs, Math.max(leastNs, mostNs));
+    }
+
+    /** A time that has passed by then, in the same way. */
+    long leastNs(Moment then) {
+        return carried(Sample::answeredNs, answered -> answered.leastNsUntil(then))
+                .reached();
+    }
+
+    private Figures<Long> carried(ToLongFunction<Sample> from, ToLongFunction<Moment> by) {
+        return Figures.<Long>of(
+                samples.stream().map(it -> it.clockNs() + by.applyAsLong(new Moment(0, from.applyAsLong(it)))),
+                overlap);
+    }
+
+    /** The latest time that some honest validator's clock has passed, if the stopwatch is true. */
     long passedNs(Moment now) {
         return passedNs + age(now).toNanos();
     }

@@ -12,12 +12,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The validators' time, which this machine's own clock need not be near. Every read of an account's entries brings a new
  * reading, so a trader seldom has to ask for one. Thread-safe.
  *
- * <p>Changes are dated by a time that is known to have passed, which takes a quorum's answers. An estimate takes 2q - n,
+ * <p>A change is dated by a quorum's answers to questions that were asked after it was given. An estimate takes 2q - n,
  * whose liars can hide that this machine's clock is wrong, and cannot make a right one seem so.
  */
 public final class ClusterClock {
@@ -29,19 +30,22 @@ public final class ClusterClock {
     /** What 2q - n validators get to correct this machine's clock, once one has found it near enough. */
     private static final long CORRECTION_MS = 1_000;
 
+    /** Enough that a request still finds its own readings, or later ones. */
+    private static final int KEPT = 8;
+
     private final Client client;
     private final Cluster cluster;
     private volatile Optional<ClockReading> latest = Optional.empty();
-    private volatile Optional<ClockReading> ofQuorum = Optional.empty();
+    private volatile List<ClockReading> recent = List.of();
 
     ClusterClock(Client client) {
         this.client = client;
         this.cluster = client.cluster();
     }
 
-    /** The latest time known to have passed. It asks a quorum unless one has answered in the last minute, and fails without one. */
+    /** Asks a quorum for a time between this call and its answer, and fails without one. */
     public CompletableFuture<Long> readNs() {
-        return Futures.then(freshOr(ofQuorum, cluster.quorum()), reading -> {
+        return Futures.then(ask(cluster.quorum()), reading -> {
             if (reading.size() < cluster.quorum()) {
                 throw new ClusterException(
                         false,
@@ -51,29 +55,34 @@ public final class ClusterClock {
         });
     }
 
-    /** The same from a quorum's last reading, which must exist. If that was slow and had none before it, this asks once more. */
+    /** The last few readings of a quorum. */
+    public List<TimeBounds> readings() {
+        return recent.stream().map(ClockReading::bounds).toList();
+    }
+
+    /** A time that has passed by a quorum's last reading, which must exist. If that was slow and had none before it, this asks once more. */
     public CompletableFuture<Long> checkedNs() {
-        CompletableFuture<Boolean> checked = ofQuorum.orElseThrow().isLoose()
+        CompletableFuture<Boolean> checked = ofQuorum().orElseThrow().isLoose()
                 ? ask(cluster.quorum())
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, SECOND_READING_MS, TimeUnit.MILLISECONDS)
                 : CompletableFuture.completedFuture(true);
-        return checked.thenApply(_ -> passedNs().orElseThrow());
+        return checked.thenApply(_ -> ofQuorum().orElseThrow().leastNs(Moment.now()));
     }
 
     /** A quorum's last reading plus the time since. It is empty if there is none, or if the machine may have slept since. */
     public OptionalLong runningNs() {
-        return passedNs(ofQuorum.filter(reading -> reading.isRunning(Moment.now())));
+        return passedNs(ofQuorum().filter(reading -> reading.isRunning(Moment.now())));
     }
 
     /** The same even after a sleep. That time has passed, but perhaps long ago. */
     public OptionalLong passedNs() {
-        return passedNs(ofQuorum);
+        return passedNs(ofQuorum());
     }
 
     /** The time to show to a person. It asks unless it has a reading of the last minute, and fails if too few answer. */
     public CompletableFuture<Long> estimateNs() {
-        return Futures.map(freshOr(latest, cluster.overlap()), reading -> reading.estimateNs(Moment.now()));
+        return Futures.map(fresh(), reading -> reading.estimateNs(Moment.now()));
     }
 
     /** Says which validators' clocks were far from the others' at the last reading, if any were. They can hold up receipts. */
@@ -122,24 +131,30 @@ public final class ClusterClock {
 
     /** Keeps the clocks of at least 2q - n validators. */
     synchronized ClockReading take(List<Sample> samples, Moment began) {
-        ClockReading reading = new ClockReading(samples, cluster.overlap(), began, ofQuorum);
+        ClockReading reading = new ClockReading(samples, cluster.overlap(), began, ofQuorum());
         latest = Optional.of(reading);
         if (samples.size() >= cluster.quorum()) {
-            ofQuorum = Optional.of(reading);
+            recent = Stream.concat(Stream.of(reading), recent.stream())
+                    .limit(KEPT)
+                    .toList();
         }
         return reading;
+    }
+
+    private Optional<ClockReading> ofQuorum() {
+        return recent.stream().findFirst();
     }
 
     private static OptionalLong passedNs(Optional<ClockReading> reading) {
         return reading.stream().mapToLong(it -> it.passedNs(Moment.now())).findAny();
     }
 
-    private CompletableFuture<ClockReading> freshOr(Optional<ClockReading> known, int validators) {
+    private CompletableFuture<ClockReading> fresh() {
         Moment now = Moment.now();
-        return known.filter(
+        return latest.filter(
                         reading -> reading.isRunning(now) && reading.age(now).compareTo(FRESH) < 0)
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> ask(validators));
+                .orElseGet(() -> ask(cluster.overlap()));
     }
 
     /** Makes do with 2q - n, if no more answer. */

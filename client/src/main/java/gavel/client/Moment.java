@@ -12,8 +12,8 @@ public record Moment(long wallNs, long stopwatchNs) {
 
     private static final Duration STEP = Duration.ofMillis(100);
 
-    /** A stopwatch gains less than one part in so many. */
-    private static final int DRIFT = 10_000;
+    /** A time service slews the stopwatch with the wall clock, on Linux by up to a tenth. That is one part in so many of its count. */
+    private static final int SLEW = 9;
 
     public static Moment now() {
         return new Moment(Times.nowNs(), System.nanoTime());
@@ -26,7 +26,12 @@ public record Moment(long wallNs, long stopwatchNs) {
     /** The least that a true clock has moved by then. */
     public long leastNsUntil(Moment later) {
         long elapsedNs = until(later).toNanos();
-        return elapsedNs - Math.abs(elapsedNs) / DRIFT;
+        return elapsedNs - Math.abs(elapsedNs) / SLEW;
+    }
+
+    /** The most that a true clock has moved by then, unless the stopwatch has stood still. */
+    public long mostNsUntil(Moment later) {
+        return -later.leastNsUntil(this);
     }
 
     /** How much more the wall clock has moved than the stopwatch, which stands still in sleep. */

@@ -9,6 +9,7 @@ import gavel.client.QuorumWatch;
 import gavel.client.Times;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Caller;
 import gavel.client.trader.Means;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Plan;
@@ -118,12 +119,12 @@ final class Desk {
         return bids(auction).plan(form.request(), form.consent());
     }
 
-    Outcome send(Digest auction, Form form, Progress progress) {
-        return bids(auction).send(form.request(), form.consent(), progress);
+    Outcome send(Digest auction, Form form, Progress progress, Caller caller) {
+        return bids(auction).send(form.request(), form.consent(), progress, caller);
     }
 
-    Booked set(Digest auction, Form.Book book, Progress progress) {
-        return Booked.of(bids(auction).send(book.request(), book.consent(), progress));
+    Booked set(Digest auction, Form.Book book, Progress progress, Caller caller) {
+        return Booked.of(bids(auction).send(book.request(), book.consent(), progress, caller));
     }
 
     /** It also has that validator asked what other machines have sent, which then shows in the stored statement. */

@@ -74,19 +74,22 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "end"), (http, _) -> desk.get().end(auction(http)));
         serve(router.get(AUCTION + "awards"), (http, _) -> desk.get().awards(auction(http)));
         serve(router.post(AUCTION + "plan"), (http, _) -> desk.get().plan(auction(http), form(http)));
-        serve(router.post(AUCTION + "send"), (http, progress) -> desk.get().send(auction(http), form(http), progress));
+        serve(
+                router.post(AUCTION + "send"),
+                (http, job) -> desk.get().send(auction(http), form(http), job, job.presence.caller()));
         serve(
                 router.post(AUCTION + "book"),
-                (http, progress) -> desk.get().set(auction(http), Json.decode(Form.Book.class, bytes(http)), progress));
+                (http, job) -> desk.get()
+                        .set(auction(http), Json.decode(Form.Book.class, bytes(http)), job, job.presence.caller()));
 
         Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         router.errorHandler(413, tooLarge::send);
     }
 
     /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
-    private void serve(Route route, BiFunction<RoutingContext, Progress, Object> action) {
+    private void serve(Route route, BiFunction<RoutingContext, Tickets.Job, Object> action) {
         route.handler(http -> {
-            Tickets.Job job = new Tickets.Job();
+            Tickets.Job job = new Tickets.Job(new Presence(http));
             var _ = CompletableFuture.supplyAsync(() -> action.apply(http, job), threads)
                     .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
                     .thenAccept(job.answer::complete);

@@ -24,8 +24,13 @@ final class Tickets {
         private record UnderWay(String ticket, int done, int total) {}
 
         final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        final Presence presence;
         private final String ticket = UUID.randomUUID().toString();
         private volatile UnderWay underWay = new UnderWay(ticket, 0, 0);
+
+        Job(Presence presence) {
+            this.presence = presence;
+        }
 
         @Override
         public void sent(int done, int total) {
@@ -55,6 +60,7 @@ final class Tickets {
             return GONE;
         }
         if (!job.answer.isDone()) {
+            job.presence.asks();
             return new Answer(202, job.underWay);
         }
         slow.remove(ticket);

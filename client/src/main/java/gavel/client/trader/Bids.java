@@ -33,7 +33,8 @@ public final class Bids {
 
     /** Reads, and makes every check that {@link #send} would. It reports mistakes and slips, and seals nothing. */
     public Plan plan(Request request, Consent consent) {
-        return new Command(trader, consent, Progress.NONE, Futures.PATIENCE).plan(auction, request);
+        return new Command(Caller.direct(trader.given()), consent, Progress.NONE, Futures.PATIENCE)
+                .plan(auction, request);
     }
 
     /**
@@ -46,9 +47,18 @@ public final class Bids {
 
     /** The same, but it stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
+        return send(new Command(Caller.direct(trader.given()), consent, progress, patience), request);
+    }
+
+    /** The same for a request that another program has given. */
+    public Outcome send(Request request, Consent consent, Progress progress, Caller caller) {
+        return send(new Command(caller, consent, progress, Futures.PATIENCE), request);
+    }
+
+    private Outcome send(Command command, Request request) {
         boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
         try {
-            return new Command(trader, consent, progress, patience).send(auction, request);
+            return command.send(auction, request);
         } finally {
             if (isBook) {
                 trader.booksUnderWay.remove(auction.id);
@@ -196,7 +206,7 @@ public final class Bids {
             var _ = read(progress);
         }
         if (hasWordsToSend()) {
-            new Command(trader, Consent.NONE, progress, Futures.PATIENCE).finish(auction);
+            new Command(Caller.direct(trader.given()), Consent.NONE, progress, Futures.PATIENCE).finish(auction);
         }
     }
 

@@ -70,15 +70,12 @@ final class Booking {
                         view.lines().flatMap(line -> line.highest().stream()),
                         view.staged().values().stream().flatMap(lot -> lot.values().stream()))
                 .toList();
-        if (latest.stream().anyMatch(word -> timing.isBefore(word) || timing.mayHaveSleptThrough(word))) {
+        if (latest.stream().anyMatch(word -> timing.orderOf(word) != Timing.Order.EARLIER)) {
             planner.mistake(
                     Optional.empty(),
-                    "the account's bids were changed while this book waited: give it again if you still mean it");
+                    "the account's bids were changed while this book waited, or too shortly before to tell: give it again if you still mean it");
         }
 
-        if (!timing.timed()) {
-            planner.mistake(Optional.empty(), "a book needs the validators' time, which the folder cannot tell");
-        }
         steps.values().parallelStream().map(Supplier::get).toList().forEach(planner::add);
         withdrawals.forEach(planner::add);
         Revision revision = Planner.above(latest.stream(), timing.revision());

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Moment;
+import gavel.client.TimeBounds;
 import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.protocol.api.AuctionInfo;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,12 @@ final class Command {
      * @param commit present if they are a set
      */
     record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, Optional<Entries> commit) {
+        List<Word> lastSeals() {
+            return auction.look(view -> sealed.stream()
+                    .flatMap(word -> Dating.sealsOf(view, word).stream())
+                    .toList());
+        }
+
         /** Its words as they were last sealed, but for those that cannot go yet. */
         List<Word> toSend() {
             return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
@@ -49,13 +57,16 @@ final class Command {
     private final Consent consent;
     private final Progress progress;
     private final Duration patience;
-    private final Moment given;
+    private final Caller caller;
 
-    Command(Trader trader, Consent consent, Progress progress, Duration patience) {
+    /** Stands in once the caller has gone. Its words are then dated as any that were stored. */
+    private final Caller nobody = Caller.direct(Moment.now());
+
+    Command(Caller caller, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
         this.progress = progress;
         this.patience = patience;
-        this.given = trader.given();
+        this.caller = caller;
     }
 
     Plan plan(OwnAuction addressed, Request request) {
@@ -69,11 +80,20 @@ final class Command {
     Outcome send(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, false);
         Survey.Reading reading = read.soFar();
+        if (request instanceof Request.Book && lacksTime(read.auction())) {
+            askTheTime(read.auction());
+        }
+        boolean lackedTime = lacksTime(read.auction());
 
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = Survey.await(read.answer(), LONGER);
             requireReady(read.auction(), request, reading);
+            stored = store(read.auction(), request, reading);
+        } else if (!stored.planned().isClean()
+                && timesSince(read.auction()).allMatch(it -> it.width().compareTo(Timing.LEEWAY) > 0)) {
+            // A quicker reading may tell its order against another machine's word.
+            askTheTime(read.auction());
             stored = store(read.auction(), request, reading);
         }
         if (!stored.planned().isClean()) {
@@ -81,7 +101,7 @@ final class Command {
             throw refusal(stored.planned(), reading);
         }
         try {
-            return sendStored(stored, request, read);
+            return sendStored(stored, request, read, lackedTime);
         } catch (BookNotSet e) {
             throw e;
         } catch (RuntimeException e) {
@@ -108,9 +128,10 @@ final class Command {
                         new Caveats(why, Optional.empty(), List.of(), List.of())));
     }
 
-    private Outcome sendStored(Stored stored, Request request, Read read) {
+    private Outcome sendStored(Stored stored, Request request, Read read, boolean lackedTime) {
         if (stored.planned().together()) {
-            return new Committing(stored, progress, patience).deliver();
+            Outcome outcome = new Committing(stored, progress, patience).deliver();
+            return lackedTime ? dateBook(stored, request, outcome) : outcome;
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -130,7 +151,7 @@ final class Command {
         if (!undated.isEmpty()) {
             auction.finishBeforeTheClose();
             reading = Survey.await(auction.survey.start(), brief(auction));
-            auction.date(undated, reading, given);
+            auction.date(undated, reading, caller);
         }
         sendUnfinished(auction, reading);
         if (reading.shortfall().isPresent() && auction.undated().size() < undated.size()) {
@@ -140,7 +161,7 @@ final class Command {
 
     private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, false, () -> Planner.finishing(auction.setting(reading, given))));
+            var _ = deliver(store(auction, false, () -> Planner.finishing(auction.setting(reading, caller))));
         }
     }
 
@@ -151,7 +172,7 @@ final class Command {
         var _ = late.thenAcceptAsync(
                 reading -> {
                     if (reading.shortfall().isEmpty()) {
-                        auction.date(stored.sealed(), reading, given);
+                        auction.date(stored.sealed(), reading, nobody);
                         auction.sender.send(stored.toSend(), Progress.NONE, Duration.ZERO);
                     }
                 },
@@ -182,6 +203,46 @@ final class Command {
         return new Read(auction, answer, reading);
     }
 
+    /** A book that went without its date may yet lose to an earlier instruction. So it is confirmed only by a second giving. */
+    private Outcome dateBook(Stored first, Request book, Outcome undated) {
+        OwnAuction auction = first.auction();
+        if (undated.caveats().doubt().isPresent()) {
+            return undated;
+        }
+        try {
+            requireOpen(auction, book);
+            Stored second = store(auction, book, auction.survey.last());
+            if (second.planned().isClean()) {
+                // The first steps say what the trader changed.
+                boolean stood = undated.rows().stream().allMatch(row -> row.verdict() == Outcome.Verdict.DONE);
+                Stored told = new Stored(auction, (stood ? first : second).planned(), second.sealed(), second.commit());
+                return new Committing(told, Progress.NONE, patience).deliver();
+            }
+        } catch (ClusterException | UncheckedIOException _) {
+            // The first counts, so this must not say that the bids are as they were.
+        }
+        Caveats caveats = undated.caveats().orInDoubt(Optional.of(LineView.UNTIMED));
+        return new Outcome(undated.auction(), undated.rows(), caveats, undated.commit());
+    }
+
+    private static void askTheTime(OwnAuction auction) {
+        var _ = auction.trader
+                .client
+                .clock()
+                .readNs()
+                .exceptionally(_ -> 0L)
+                .completeOnTimeout(0L, brief(auction).toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private boolean lacksTime(OwnAuction auction) {
+        return timesSince(auction).findAny().isEmpty();
+    }
+
+    private Stream<TimeBounds> timesSince(OwnAuction auction) {
+        return auction.trader.client.clock().readings().stream().filter(it -> it.isSince(caller.given()));
+    }
+
     private boolean waivesRead() {
         return consent.kinds().contains(Slip.Kind.UNREAD)
                 || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
@@ -197,12 +258,16 @@ final class Command {
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
+        // Its date is no later than now, so one that is still awaited cannot override its caller's next.
+        if (!caller.waits().getAsBoolean()) {
+            throw nothingSent(true, "its caller no longer waited for it");
+        }
         return store(auction, isChange(request), () -> plan(auction, request, reading));
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
     private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading) {
-        Planner.Planned planned = Planner.plan(auction.setting(reading, given), request, consent);
+        Planner.Planned planned = Planner.plan(auction.setting(reading, caller), request, consent);
         boolean missed = isChange(request)
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
@@ -260,7 +325,10 @@ final class Command {
         List<Word> dated = sent;
         if (Stream.concat(stored.sealed().stream(), stored.planned().resends().stream())
                 .anyMatch(Word::isUntimed)) {
-            auction.date(stored.sealed(), first, given);
+            auction.date(
+                    stored.lastSeals(),
+                    first,
+                    first.shortfall().isEmpty() && caller.waits().getAsBoolean() ? caller : nobody);
             dated = stored.toSend();
         }
         Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);

@@ -84,9 +84,13 @@ final class Dating {
                 < Revision.at(undated.origin().unread().orElseThrow().dateNs()).value();
     }
 
-    /** Whether any read that began after it was stored would have it sealed again, if that showed nothing new. */
+    /** Whether a quick read that began after it was stored would have it sealed again, if that showed nothing new. */
     static boolean isDue(View view, Word word) {
-        long dateNs = word.origin().unread().map(Unread::dateNs).orElse(0L);
+        long dateNs = word.origin()
+                .unread()
+                .filter(Unread::hasEstimate)
+                .map(Unread::dateNs)
+                .orElse(0L);
         return (isOpen(view, word) && (dateNs == 0 ? word.isHeldBack() : isLatest(view, word, Revision.at(dateNs))))
                 || strays(view, word, dateNs).findAny().isPresent();
     }
@@ -114,8 +118,9 @@ final class Dating {
     private static List<Word> followers(View view, Word word) {
         return word.reaches(Reach.ITS_REFERENCE)
                 ? view.named(word.id.lot(), word.reference).stream()
-                        .filter(other ->
-                                other.hasOriginOf(word) && !other.isUntimed() && other.amount.equals(word.amount))
+                        .filter(other -> other.hasOriginOf(word)
+                                && !other.reaches(Reach.ITS_REFERENCE)
+                                && other.amount.equals(word.amount))
                         .sorted(Comparator.comparing(other -> other.id.equals(word.id)))
                         .toList()
                 : List.of();
@@ -126,18 +131,23 @@ final class Dating {
         if (!timing.read() || !word.isUntimed()) {
             return List.of();
         }
-        Optional<Draft> inPlace = inPlaceOf(word);
-        long dateNs = dateNs(word);
-        Stream<Draft> elsewhere = strays(view, word, dateNs)
+        return timing.of(word.origin())
+                .map(when -> follow(word, when))
+                .orElseGet(() -> inPlaceOf(word, Optional.empty()).stream().toList());
+    }
+
+    private List<Draft> follow(Word word, Hindsight when) {
+        Optional<Draft> inPlace = inPlaceOf(word, Optional.of(when));
+        Stream<Draft> elsewhere = strays(view, word, when.earliestNs())
                 .filter(_ -> inPlace.flatMap(Draft::amount).isEmpty())
                 .map(bid -> new Draft(
                         bid.id,
-                        Planner.above(Stream.of(word).filter(_ -> bid.id.equals(word.id)), Revision.at(dateNs)),
+                        Planner.above(Stream.of(word, bid).filter(it -> it.id.equals(bid.id)), when.revision()),
                         bid.mark,
                         word.amount,
                         deposit(word, bid, word.deposit.cents() - bid.deposit.cents()),
                         word.reference,
-                        word.origin().dated(),
+                        origin(word, when, Reach.ITS_BID),
                         Scope.LINE,
                         Optional.of(word)));
         return Stream.concat(inPlace.stream(), elsewhere).toList();
@@ -177,16 +187,16 @@ final class Dating {
                                 || word.amount.filter(earlier::contains).isPresent());
     }
 
-    /** It is 0 if unknown. The request itself counts back from its read, and so needs no earlier one. */
-    private long dateNs(Word word) {
-        return timing.timed()
-                        && !timing.mayHaveSlept()
-                        && timing.given().equals(word.origin().given())
-                ? timing.dateNs()
-                : word.origin().unread().orElseThrow().dateNs();
+    private static Origin origin(Word word, Hindsight when, Reach reach) {
+        Origin origin = word.origin();
+        return switch (when.grade()) {
+            case SURE -> origin.dated();
+            case ROUGH -> origin.undated(origin.unread().orElseThrow().dateNs(), reach);
+            case LOST -> origin.undated(Unread.REFUTED, reach);
+        };
     }
 
-    private Optional<Draft> inPlaceOf(Word word) {
+    private Optional<Draft> inPlaceOf(Word word, Optional<Hindsight> when) {
         if (!isOpen(view, word)) {
             return Optional.empty();
         }
@@ -196,15 +206,36 @@ final class Dating {
         if (unread.twins() > 0 && doubles(word, unread.twins())) {
             return Optional.of(Draft.withdrawal(word.id, next, word.mark, word.reference, origin.dated(), Scope.LINE));
         }
-        long dateNs = dateNs(word);
-        if (dateNs == 0) {
-            Origin released = new Origin(origin.given(), Optional.of(new Unread(0, unread.reach(), 0)));
-            return Optional.of(again(word, next, released, word.scope())).filter(_ -> word.isHeldBack());
+        if (when.filter(it -> rises(word, it)).isPresent()) {
+            Revision date = Planner.above(
+                    Stream.concat(view.line(word.id).above(word), Stream.of(word)),
+                    when.get().revision());
+            return Optional.of(again(
+                    word, date, origin(word, when.get(), unread.reach()), word.sweeps() ? Scope.SWEEP : Scope.LINE));
         }
-        Revision date = Revision.at(dateNs);
-        return Optional.of(again(
-                        word, Planner.above(word, date), origin.dated(), word.sweeps() ? Scope.SWEEP : Scope.LINE))
-                .filter(_ -> isLatest(view, word, date));
+        if (when.filter(it -> isStuck(word, it, next)).isPresent()) {
+            // It overrides nothing more. The folder keeps the doubt with it, and lists then ask the trader.
+            return Optional.of(again(word, next, origin.undated(Unread.REFUTED, unread.reach()), word.scope()));
+        }
+        return Optional.of(again(word, next, origin.undated(unread.dateNs(), unread.reach()), word.scope()))
+                .filter(_ -> word.isHeldBack() && !unread.hasEstimate());
+    }
+
+    /** A word whose time is rough rises only as far as is safe, and not again for a trifle at each read. */
+    private boolean rises(Word word, Hindsight when) {
+        boolean gains = when.grade() != Hindsight.Grade.ROUGH
+                || word.isHeldBack()
+                || view.line(word.id).above(word).findAny().isPresent()
+                || Revision.at(when.earliestNs() - Timing.LEEWAY.toNanos()).value() > word.precedence.revision();
+        return gains && isLatest(view, word, Revision.at(when.earliestNs()));
+    }
+
+    /** Whether no read will tell if the words that override it came before it or after. */
+    private boolean isStuck(Word word, Hindsight when, Revision next) {
+        return when.grade() != Hindsight.Grade.ROUGH
+                && (when.grade() == Hindsight.Grade.LOST || isDue(view, word))
+                && isLatest(view, word, Revision.at(when.latestNs()))
+                && view.line(word.id).above(word).allMatch(other -> other.precedence.revision() > next.value());
     }
 
     private static boolean isLatest(View view, Word word, Revision date) {

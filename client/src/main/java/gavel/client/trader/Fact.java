@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.Moment;
+import gavel.client.TimeBounds;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -60,9 +61,8 @@ public sealed interface Fact {
      */
     @Tag(8)
     record Read(long timeNs, Moment at, List<VerifyingKey> voided, boolean hasLines, int unshown) implements Fact {
-        /** A time of the validators' that has passed by then, if the stopwatch has run since. */
-        long passedNs(Moment now) {
-            return timeNs + at.leastNsUntil(now);
+        TimeBounds time() {
+            return new TimeBounds(at, timeNs, timeNs);
         }
     }
 

@@ -316,7 +316,7 @@ final class LineView {
                 && first(word -> !word.origin().equals(Origin.ELSEWHERE))
                         .filter(own -> !own.saysTheSame(bid) && view.order().compare(own, bid) < 0)
                         .flatMap(own -> own.origin().unread())
-                        .filter(unread -> unread.dateNs() == 0)
+                        .filter(unread -> !unread.hasEstimate())
                         .isPresent();
     }
 

@@ -30,10 +30,22 @@ public record Origin(Moment given, Optional<Unread> unread) {
     /**
      * What is kept of an instruction that was given without a read.
      *
-     * @param dateNs the validators' time when it was given, or 0 if the machine could not tell
+     * @param dateNs the validators' time when it was given, by the machine's stopwatch. It is 0 if the machine could not tell
      * @param twins for a new bid whose line the library chose, how many rows of its request had its words. Otherwise 0
      */
-    public record Unread(long dateNs, Reach reach, int twins) {}
+    public record Unread(long dateNs, Reach reach, int twins) {
+        /** Takes the place of a time that a later reading did not bear out. */
+        static final long REFUTED = -1;
+
+        boolean hasEstimate() {
+            return dateNs > 0;
+        }
+    }
+
+    /** Of a word that a read has been seen for, and has not dated. */
+    Origin undated(long dateNs, Reach reach) {
+        return new Origin(given, Optional.of(new Unread(dateNs, reach, 0)));
+    }
 
     Origin dated() {
         return new Origin(given, Optional.empty());

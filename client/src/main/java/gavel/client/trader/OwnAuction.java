@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.client.ClusterClock;
 import gavel.client.ClusterException;
 import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
@@ -124,7 +123,7 @@ final class OwnAuction {
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
 
-    Setting setting(Survey.Reading reading, Moment given) {
+    Setting setting(Survey.Reading reading, Caller caller) {
         View view = view();
         return new Setting(
                 view,
@@ -132,7 +131,7 @@ final class OwnAuction {
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
                 funds(reading, Optional.of(id)),
-                timing(view, reading, given),
+                timing(view, reading, caller),
                 reading.doubt()
                         .filter(_ -> !survey.wasEverWhole())
                         .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)
@@ -143,10 +142,13 @@ final class OwnAuction {
 
     /** The folder's words that wait for a read. */
     List<Word> undated() {
-        return look(view -> view.listings().stream()
-                .flatMap(listing -> listing.untimed().stream())
-                .filter(word -> Dating.isDue(view, word))
-                .toList());
+        return look(
+                view -> untimed(view).filter(word -> Dating.isDue(view, word)).toList());
+    }
+
+    /** Those too for which a read is not sure to do anything. */
+    List<Word> untimed() {
+        return look(view -> untimed(view).toList());
     }
 
     /**
@@ -154,13 +156,13 @@ final class OwnAuction {
      *
      * @param reading of a read that began after they were given
      */
-    void date(List<Word> words, Survey.Reading reading, Moment given) {
+    void date(List<Word> words, Survey.Reading reading, Caller caller) {
         // A listing that has a successor does not show all that has been said.
         if (present().equals(this)) {
             words.stream()
                     .filter(Word::isUntimed)
                     .collect(Collectors.groupingBy(word -> word.listing))
-                    .forEach((listing, some) -> date(listing, some, reading, given));
+                    .forEach((listing, some) -> date(listing, some, reading, caller));
         }
     }
 
@@ -214,16 +216,16 @@ final class OwnAuction {
                 .map(held -> Funds.capped(held.cents()));
     }
 
-    private void date(Words listing, List<Word> words, Survey.Reading reading, Moment given) {
+    private void date(Words listing, List<Word> words, Survey.Reading reading, Caller caller) {
+        if (look(view -> drafts(view, words, reading, caller).isEmpty())) {
+            return;
+        }
         Stores.Store home = trader.stores.of(listing.auction());
         sender.collect();
         try {
             var _ = home.write(() -> {
                 View view = view();
-                Dating dating = new Dating(view, timing(view, reading, given), centsBesideDeposits());
-                List<Draft> drafts = words.stream()
-                        .flatMap(word -> dating.follow(word).stream())
-                        .toList();
+                List<Draft> drafts = drafts(view, words, reading, caller);
                 return view.key().flatMap(trader.keys::find).stream()
                         .flatMap(key -> trader
                                 .sealing(listing.auction())
@@ -237,20 +239,25 @@ final class OwnAuction {
         }
     }
 
-    /** Without a read, the time comes from the folder's last one, whichever process made that. */
-    private Timing timing(View view, Survey.Reading reading, Moment given) {
-        ClusterClock clock = trader.client.clock();
-        boolean read = reading.shortfall().isEmpty();
+    private List<Draft> drafts(View view, List<Word> words, Survey.Reading reading, Caller caller) {
+        Dating dating = new Dating(view, timing(view, reading, caller), centsBesideDeposits());
+        return words.stream().flatMap(word -> dating.follow(word).stream()).toList();
+    }
+
+    private static Stream<Word> untimed(View view) {
+        return view.listings().stream().flatMap(listing -> listing.untimed().stream());
+    }
+
+    private Timing timing(View view, Survey.Reading reading, Caller caller) {
         Optional<Fact.Read> last = view.listings().stream()
                 .flatMap(listing -> listing.lastRead().stream())
                 .max(Comparator.comparingLong(Fact.Read::timeNs));
-        long passedNs = Math.max(
-                last.map(Fact.Read::timeNs).orElse(0L), clock.passedNs().orElse(0));
-        Moment now = Moment.now();
-        return last.filter(it -> !read && it.at().runsTo(now))
-                .map(it -> new Timing(given, now, it.passedNs(now), true, false))
-                .orElseGet(
-                        () -> new Timing(given, now, passedNs, clock.runningNs().isPresent(), read));
+        return new Timing(
+                caller,
+                Moment.now(),
+                trader.client.clock().readings(),
+                last,
+                reading.shortfall().isEmpty());
     }
 
     private boolean hasOldBids() {

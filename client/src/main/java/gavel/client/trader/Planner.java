@@ -154,28 +154,29 @@ final class Planner {
      */
     void say(LineView line, Optional<Ask> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
         Timing timing = setting.timing();
-        if (line.highest().filter(timing::isBefore).isPresent()) {
+        Stream<Word> rivals = reach == Reach.ITS_LOT
+                ? view.on(line.id().lot()).stream().flatMap(other -> other.top().stream())
+                : Stream.empty();
+        Map<Timing.Order, List<Word>> byOrder =
+                Stream.concat(line.highest().stream(), rivals).collect(Collectors.groupingBy(timing::orderOf));
+        if (line.highest()
+                .filter(byOrder.getOrDefault(Timing.Order.LATER, List.of())::contains)
+                .isPresent()) {
             return;
         }
-        if (line.highest().filter(timing::mayHaveSleptThrough).isPresent()) {
+        if (byOrder.containsKey(Timing.Order.UNKNOWN)) {
             mistake(
                     Optional.empty(),
-                    "the machine slept or its clock was set while this waited, and the bid on %s may have changed since: give it again if you still mean it"
+                    "the bid on %s was changed, and it cannot be told whether before this or after, since this was held up or the machine slept: give it again if you still mean it"
                             .formatted(line.id().lot()));
         }
         Scope scope = scope(line, reach);
         boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
-        Optional<Unread> unread = Optional.of(
-                        new Unread(timing.timed() ? timing.dateNs() : 0, reach, isSure ? 0 : twins))
-                .filter(_ -> !isSure || !timing.timed());
+        Optional<Unread> unread = Optional.of(new Unread(timing.estimateNs(), reach, isSure ? 0 : twins))
+                .filter(_ -> !isSure || !timing.isDated());
         Revision least =
                 isSure || scope instanceof Scope.Conditional ? timing.revision() : new Revision(Revision.LEAST);
-        Stream<Word> swept = reach == Reach.ITS_LOT
-                ? view.on(line.id().lot()).stream()
-                        .flatMap(other -> other.top().stream())
-                        .filter(top -> !timing.isBefore(top))
-                : Stream.empty();
-        Revision revision = above(Stream.concat(line.highest().stream(), swept), least);
+        Revision revision = above(byOrder.getOrDefault(Timing.Order.EARLIER, List.of()).stream(), least);
         said.add(line.id());
         if (reach != Reach.ITS_LOT && line.id().line().number().isEmpty() && line.isWanted()) {
             guard(line.id().lot());
@@ -194,7 +195,7 @@ final class Planner {
                         Optional.empty()));
     }
 
-    /** A change with no read takes its date at once, and leaves it to the tally whether its bid is still there. */
+    /** A change with no read takes its earliest date at once, and leaves it to the tally whether its bid is still there. */
     private Scope scope(LineView line, Reach reach) {
         Timing timing = setting.timing();
         if (reach == Reach.ITS_LOT || reach == Reach.ITS_LINE || timing.read()) {
@@ -207,7 +208,6 @@ final class Planner {
         return reach != Reach.NOTHING
                         && line.top().filter(Word::isUntimed).isEmpty()
                         && timing.timed()
-                        && !timing.mayHaveSlept()
                         && seen < Revision.MOST
                 ? new Scope.Conditional(seen, false)
                 : Scope.LINE;

@@ -104,10 +104,11 @@ final class Survey {
         for (var read = take(); read.isPresent(); read = take()) {
             try {
                 OwnAuction own = trader.auction(auction);
-                List<Word> undated = own.undated();
+                List<Word> undated = own.untimed();
+                Caller asker = Caller.direct(Moment.now());
                 last = read();
                 if (last.shortfall().isEmpty()) {
-                    own.date(undated, last, Moment.now());
+                    own.date(undated, last, asker);
                 }
                 everWhole |= last.shortfall().isEmpty();
                 read.get().complete(last);

@@ -1,61 +1,142 @@
 package gavel.client.trader;
 
 import gavel.client.Moment;
+import gavel.client.TimeBounds;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * When a request was given. One that is held up, as by a slow read or a paused process, keeps that date, so that it does not
- * override what the trader has said meanwhile.
- *
- * @param passedNs the latest validators' time that is known to have passed by {@code now}
- * @param timed whether that is their time now, and not that of an old read
- * @param read whether a quorum has shown the account's entries since the request was given
+ * When a request was given, by the validators' clocks. Its date is no earlier than its start, and no later than an answer that it
+ * has waited for. So a request that ended before another began has the lower date, whatever their machines' clocks did.
  */
-record Timing(Moment given, Moment now, long passedNs, boolean timed, boolean read) {
-
-    /** Two machines' readings of the validators' time differ a little, and an earlier word must not pass for a later one. */
-    private static final Duration LEEWAY = Duration.ofMillis(100);
-
-    /** The wall clock may gain so much on the stopwatch by an ordinary correction. */
-    private static final Duration CORRECTION = Duration.ofSeconds(30);
-
-    /** The request's date. Unless it is timed, this is only a time that had passed by then. */
-    long dateNs() {
-        return timed ? passedNs - Math.max(0, given.until(now).minus(LEEWAY).toNanos()) : passedNs;
+final class Timing {
+    /** When a word was given, beside this request. */
+    enum Order {
+        EARLIER,
+        UNKNOWN,
+        LATER
     }
 
-    Revision revision() {
-        return Revision.at(dateNs());
-    }
+    /** Validators' clocks differ a little, and an earlier word must not pass for a later one. */
+    static final Duration LEEWAY = Duration.ofMillis(100);
+
+    private final Moment given;
+    private final Duration heldUp;
+    private final Moment now;
+    private final boolean read;
+    private final boolean timed;
+    private final List<TimeBounds> since;
+
+    /** The request began no earlier. With no reading since, that takes the stopwatch on trust. */
+    private final long earliestNs;
+
+    private final long dateNs;
+
+    /** Only a wrong clock can have dated a word later than this. */
+    private final long presentNs;
 
     /**
-     * If so, the request may be older than its date says. A clock that is set forward looks the same, unless it agreed with the
-     * date before it was set.
+     * @param readings this process's latest of a quorum's clocks
+     * @param last the folder's last read, whichever process made that
+     * @param read whether a quorum has shown the account's entries since the request was given
      */
-    boolean mayHaveSlept() {
-        return given.uncounted(now).compareTo(CORRECTION) > 0
-                && Math.abs(dateNs() - given.wallNs()) > CORRECTION.toNanos();
+    Timing(Caller caller, Moment now, List<TimeBounds> readings, Optional<Fact.Read> last, boolean read) {
+        this.given = caller.given();
+        this.heldUp = caller.heldUp();
+        this.now = now;
+        this.read = read;
+        this.since = readings.stream().filter(it -> it.isSince(given)).toList();
+        long sleptNs = Math.max(0, given.uncounted(now).toNanos());
+        if (since.isEmpty()) {
+            List<TimeBounds> known = Stream.concat(readings.stream(), last.map(Fact.Read::time).stream())
+                    .toList();
+            Optional<TimeBounds> running = known.stream()
+                    .filter(it -> it.at().runsTo(given) || given.runsTo(it.at()))
+                    .max(Comparator.comparingLong(TimeBounds::leastNs));
+            long passedNs = known.stream().mapToLong(TimeBounds::leastNs).max().orElse(0);
+            this.timed = running.isPresent();
+            this.earliestNs =
+                    running.map(it -> it.leastNs() + it.at().until(given).toNanos())
+                                    .orElse(passedNs)
+                            - heldUp.toNanos();
+            this.dateNs = running.map(this::leastNs).orElse(passedNs) - heldUp.toNanos();
+        } else {
+            long mostNs = since.stream()
+                    .mapToLong(it -> it.backTo(given).mostNs())
+                    .min()
+                    .orElseThrow();
+            long leastNs = readings.stream().mapToLong(this::leastNs).max().orElseThrow();
+            TimeBounds awake = new TimeBounds(given, Math.min(leastNs, mostNs), mostNs);
+            // A clock that is set forward looks like a sleep, unless it was right before.
+            boolean wasRight = awake.distanceTo(given.wallNs()).compareTo(LEEWAY) < 0;
+            this.timed = true;
+            this.earliestNs = awake.leastNs() - (wasRight ? 0 : sleptNs) - heldUp.toNanos();
+            this.dateNs = mostNs;
+        }
+        this.presentNs = Math.max(dateNs, earliestNs + heldUp.toNanos()) + given.mostNsUntil(now) + sleptNs;
     }
 
-    /** Whether the word may have been given while this request's machine slept. */
-    boolean mayHaveSleptThrough(Word word) {
-        return mayHaveSlept()
-                && word.precedence.revision()
-                        > Revision.at(dateNs() - given.uncounted(now).toNanos()).value()
-                && !word.origin().given().runsTo(given);
+    Moment given() {
+        return given;
     }
 
-    /** Whether the word was given while this request waited. One that is dated after now was given by a wrong clock. */
-    boolean isBefore(Word word) {
+    boolean read() {
+        return read;
+    }
+
+    /** Whether a quorum has given its time since the request was given. */
+    boolean isDated() {
+        return !since.isEmpty();
+    }
+
+    /** Whether it is dated, or a stopwatch has run since an earlier reading. */
+    boolean timed() {
+        return timed;
+    }
+
+    /** Unless the request is dated, this is only a time that had passed by then. */
+    Revision revision() {
+        return Revision.at(dateNs);
+    }
+
+    /** For {@link Origin.Unread#dateNs}. */
+    long estimateNs() {
+        return timed ? earliestNs : 0;
+    }
+
+    Order orderOf(Word word) {
         Moment other = word.origin().given();
         // The wall clock may have been set on one side of the word, and the other then shows that the stopwatch is this
         // one.
-        if (other.runsTo(given) || given.runsTo(other) || other.runsTo(now)) {
-            return given.until(other).isPositive();
+        if (given.until(other).isPositive() && (given.runsTo(other) || other.runsTo(now))) {
+            return Order.LATER;
+        } else if (other.runsTo(given)) {
+            return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0
+                    ? Order.EARLIER
+                    : Order.UNKNOWN;
         }
         long revision = word.precedence.revision();
-        return revision > revision().value()
-                && revision <= Revision.at(passedNs).value();
+        if (revision <= Revision.at(earliestNs + LEEWAY.toNanos()).value()
+                || revision > Revision.at(presentNs).value()
+                || !timed) {
+            return Order.EARLIER;
+        }
+        return isDated() && revision > revision().value() ? Order.LATER : Order.UNKNOWN;
+    }
+
+    /** When a word that lacks its date was given, as far as the readings since this request can tell. The word must not be newer. */
+    Optional<Hindsight> of(Origin origin) {
+        if (isDated() && given.equals(origin.given())) {
+            return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
+        }
+        return since.stream().min(Comparator.comparing(TimeBounds::width)).flatMap(it -> Hindsight.of(origin, it));
+    }
+
+    private long leastNs(TimeBounds reading) {
+        return reading.leastNs() + reading.at().leastNsUntil(given);
     }
 }

@@ -151,7 +151,8 @@ final class Verdicts {
                                 && !planned.expected()
                                         .getOrDefault(sweep.id.lot(), Set.of())
                                         .contains(line.id().line()))
-                        .flatMap(line -> line.below(sweep).limit(1)))
+                        .flatMap(line ->
+                                line.below(sweep).dropWhile(sweep::hasOriginOf).limit(1)))
                 .filter(bid -> !bid.isWithdrawal() && bid.isProven())
                 .map(bid -> "the withdrawal from %s also took out a bid that it had not seen, in slot %s"
                         .formatted(bid.id.lot(), bid.slot))

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What comes of instructions that the main machine gives without a read, after it has bid 100 on north. */
 class DatingTest {
@@ -49,9 +48,6 @@ class DatingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no machine can tell a slow answer from a slow question",
-            withExceptions = AssertionError.class)
     void andAfterOneThatIsNewer() {
         changeASecondAfterAHeldOne(Duration.ofMillis(1100));
     }

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
+import gavel.client.TimeBounds;
 import gavel.client.Times;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.crypto.sign.SigningKey;
@@ -195,6 +196,10 @@ final class PaperAuction {
         }
     }
 
+    void pass(Duration time) {
+        timeNs += time.toNanos();
+    }
+
     /** A folder, which starts with the account's present key and nothing else. */
     final class Machine {
         final List<SigningKey> keys = new ArrayList<>(List.of(key));
@@ -218,9 +223,16 @@ final class PaperAuction {
         /** How old the validators' time is when it arrives. */
         Duration answersTake = Duration.ZERO;
 
+        /** How long each request has lain in a desk's socket. */
+        Duration heldUp = Duration.ZERO;
+
+        /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
+        Duration gained = Duration.ZERO;
+
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
         private long readNs;
+        private Moment readAt = Moment.UNKNOWN;
         private final long startedNs = Duration.ofDays(++machines).toNanos();
 
         Machine backup() {
@@ -230,6 +242,7 @@ final class PaperAuction {
             facts.forEach((auction, some) -> copy.facts.put(auction, new ArrayList<>(some)));
             copy.known = known;
             copy.readNs = readNs;
+            copy.readAt = copy.moment(readNs);
             return copy;
         }
 
@@ -271,7 +284,6 @@ final class PaperAuction {
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
             boolean reads = way == Way.CONFIRMED || way == Way.HELD;
-            boolean timed = reads || !restarted;
             if (reads) {
                 read();
             }
@@ -289,10 +301,13 @@ final class PaperAuction {
                             false,
                             List.of(new UncommittedBooks(view.present()))),
                     new Timing(
-                            new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
+                            new Caller(
+                                    new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
+                                    heldUp,
+                                    () -> true),
                             moment(timeNs),
-                            timed ? timeNs - answersTake.toNanos() : readNs,
-                            timed,
+                            reads ? List.of(clocks(timeNs)) : List.of(),
+                            Optional.of(new Fact.Read(readNs, restarted ? Moment.UNKNOWN : readAt, List.of(), true, 0)),
                             reads),
                     Optional.empty(),
                     Optional.empty(),
@@ -347,6 +362,7 @@ final class PaperAuction {
         private void read() {
             known = List.copyOf(listings);
             readNs = timeNs;
+            readAt = moment(timeNs);
             for (Listing listing : known) {
                 Digest id = listing.id(CLUSTER);
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
@@ -369,7 +385,12 @@ final class PaperAuction {
             View view = view();
             Dating dating = new Dating(
                     view,
-                    new Timing(moment(timeNs + 1), moment(timeNs + 1), timeNs, true, true),
+                    new Timing(
+                            Caller.direct(moment(timeNs + 1)),
+                            moment(timeNs + 1),
+                            List.of(clocks(timeNs + 1)),
+                            Optional.empty(),
+                            true),
                     BigInteger.valueOf(funds.cents())
                             .subtract(view.present().holdings().cents()));
             for (Words listing : view.listings()) {
@@ -383,7 +404,11 @@ final class PaperAuction {
         }
 
         private Moment moment(long trueNs) {
-            return new Moment(trueNs + aheadNs, trueNs - startedNs);
+            return new Moment(trueNs + gained.toNanos() + aheadNs, trueNs + gained.toNanos() - startedNs);
+        }
+
+        private TimeBounds clocks(long trueNs) {
+            return new TimeBounds(moment(trueNs), trueNs - answersTake.toNanos(), trueNs);
         }
 
         private View view() {

@@ -11,6 +11,7 @@ import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.api.Reason;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,7 @@ class TellingTest {
         other.send(replace("a", 190));
         main.restarted = true;
         main.send(Way.OUTAGE, replace("a", 50));
+        auction.pass(Duration.ofMinutes(1));
         assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
         main.send(replace("a", 50));
         other.send(replace("a", 70));

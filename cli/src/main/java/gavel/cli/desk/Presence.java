@@ -1,0 +1,60 @@
+package gavel.cli.desk;
+
+import gavel.client.Moment;
+import gavel.client.trader.Caller;
+import io.vertx.core.Context;
+import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When one call was made, and whether its caller is still there. A call can lie in a stalled desk's socket until long after its
+ * caller has given up and said something else. Thread-safe.
+ */
+final class Presence {
+    /** This machine's time when the call was made, in nanoseconds. */
+    private static final String GIVEN = "gavel-given";
+
+    /** A tab that has just been hidden asks once a second. */
+    private static final Duration NEXT_QUESTION = Duration.ofSeconds(5);
+
+    private final Moment came = Moment.now();
+    private final RoutingContext http;
+    private final Context loop;
+    private volatile CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
+
+    /** Call it on the connection's thread. */
+    Presence(RoutingContext http) {
+        this.http = http;
+        this.loop = http.vertx().getOrCreateContext();
+    }
+
+    Caller caller() {
+        String givenNs = http.request().getHeader(GIVEN);
+        if (givenNs != null && !givenNs.matches("[1-8][0-9]{18}")) {
+            throw new IllegalArgumentException("the header " + GIVEN + " must be the nanoseconds since 1970");
+        }
+        long heldUpNs = givenNs == null ? 0 : Math.max(0, came.wallNs() - Long.parseLong(givenNs));
+        return new Caller(came, Duration.ofNanos(heldUpNs), this::waits);
+    }
+
+    /** The caller has come with its ticket. */
+    void asks() {
+        askedAgain.complete(true);
+    }
+
+    /** One that has a ticket shows it by its next question. */
+    private boolean waits() {
+        CompletableFuture<Boolean> waits = new CompletableFuture<>();
+        askedAgain = waits;
+        // The timer lets the connection's thread first read what has come, which may be the hang-up.
+        loop.runOnContext(_ -> loop.owner().setTimer(1, _ -> {
+            if (!http.response().ended()) {
+                waits.complete(!http.response().closed());
+            }
+        }));
+        return waits.completeOnTimeout(false, NEXT_QUESTION.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+}

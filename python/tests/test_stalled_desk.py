@@ -1,0 +1,63 @@
+"""Calls that lie in a stopped desk's socket while the trader sets another book elsewhere."""
+
+import json
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+
+from gavel_desk import Declined, Desk
+
+EARLIER = [{"lot": "cable", "amount": "190.00"}]
+LATER = [{"lot": "cable", "amount": 50}]
+
+
+@pytest.fixture(scope="module")
+def standby(market, address):
+    shutil.copytree(market.folder / "hydro", market.folder / "stalled", ignore=shutil.ignore_patterns("auctions"))
+    with market.start("desk --account stalled") as process:
+        yield process, process.stdout.readline().split()[-1]
+        process.terminate()
+
+
+@contextmanager
+def stopped(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+def test_a_call_whose_caller_has_hung_up_is_dropped(market, desk, standby):
+    process, address = standby
+    name = market.list("hung-up")
+    auction, stalled, url = desk.auction(name), Desk(address).auction(name), urlsplit(address)
+    for route, body in [("book", {"rows": EARLIER}), ("send", {"kind": "replace", "rows": EARLIER})]:
+        with stopped(process):
+            with closing(HTTPConnection(url.netloc)) as call:
+                headers = {"authorization": f"Bearer {url.fragment}"}
+                call.request("POST", f"/api/auctions/{auction.id}/{route}", json.dumps(body), headers)
+            auction.set_book(LATER)
+        # Nobody is told when the old call is over. It takes fewer reads than these.
+        for _ in range(20):
+            assert [bid.amount for bid in stalled.book()] == [50]
+
+
+def test_a_book_that_still_waits_overrides_no_later_one(market, desk, standby):
+    process, address = standby
+    name = market.list("held-up")
+    auction, stalled = desk.auction(name), Desk(address).auction(name)
+    with ThreadPoolExecutor() as threads:
+        with stopped(process):
+            earlier = threads.submit(stalled.set_book, EARLIER)
+            time.sleep(1)
+            auction.set_book(LATER)
+        with pytest.raises(Declined, match="give it again"):
+            earlier.result()
+    assert [bid.amount for bid in auction.book()] == [50]
