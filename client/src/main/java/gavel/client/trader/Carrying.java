@@ -73,7 +73,7 @@ final class Carrying {
         listings.stream()
                 .flatMap(listing -> listing.unproven().stream())
                 .filter(word -> word.isOwn() && view.line(word.id).awaits(word) && due.test(word))
-.filter(word -> !wouldPublish(word))
+                .filter(word -> !wouldPublish(word))
                 .filter(word -> word.isWithdrawal()
                         || !word.listing.hasLimit()
                         || view.present().hasLimit())
