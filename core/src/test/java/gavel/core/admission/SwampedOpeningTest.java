@@ -65,9 +65,17 @@ class SwampedOpeningTest {
         assertThat(secondsOfSharesLeft(1, 6)).isLessThan(SECONDS_FOR_SHARES);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "an owner may always leave 16,384 entries unshared, however slow the machines are",
+            withExceptions = AssertionError.class)
+    void anOverloadWithNoLiarLeavesNoMoreThanACoreOfHalfTheSpeedOpensInTime() {
+        assertThat(secondsOfSharesLeft(0.5, 0)).isLessThan(SECONDS_FOR_SHARES);
+    }
+
     /** Of 21 validators, the honest ones have taken all that they will, and the liars all that gets a vote. */
-    private static double secondsOfSharesLeft(int cores, int liars) {
-        int rate = cores * HEADS_PER_CORE_SECOND;
+    private static double secondsOfSharesLeft(double cores, int liars) {
+        int rate = (int) (cores * HEADS_PER_CORE_SECOND);
         Self self = TestCluster.of(21, 14, 1).self(1, new ManualHost());
         for (int validator = 1; validator <= 21; validator++) {
             self.liveness().heard(validator);

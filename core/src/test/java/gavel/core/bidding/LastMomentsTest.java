@@ -66,6 +66,46 @@ class LastMomentsTest {
 
     @Test
     @ExpectedToFail(
+            value = "a validator without a quorum turns a bid away, and keeps no place for it",
+            withExceptions = AssertionError.class)
+    void aBidThatMetAnOutageGoesAheadOfAnotherClientsLaterOne() {
+        bench.inEarshot = List.of();
+        bench.run(4_000);
+        Entries old = bid(1);
+        bench.send(2, old);
+        bench.inEarshot = Bench.PEERS;
+
+        assertKeptItsPlace(bench, old);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a process that starts turns bids away until it has filed its stored ones, and keeps no place for them",
+            withExceptions = AssertionError.class)
+    void aBidThatMetARestartGoesAheadOfAnotherClientsLaterOne() {
+        bench.send(1, bid(3));
+        bench.runWithPeers(500);
+        Bench again = bench.restarted();
+        Entries old = bid(1);
+        again.send(2, old);
+
+        assertKeptItsPlace(again, old);
+    }
+
+    /** Another client's bid comes once all is well, just before the older one's next try. */
+    private static void assertKeptItsPlace(Bench bench, Entries old) {
+        Entries later = bid(2);
+        bench.runWithPeers(300);
+        bench.send(3, later);
+        bench.runWithPeers(100);
+        bench.send(2, old);
+        bench.runWithPeers(300);
+        assertThat(bench.ownEntries()).isEqualTo(Entries.concat(List.of(old, later)));
+    }
+
+    @Test
+    @ExpectedToFail(
             value =
                     "if the quorum is lost at the close, a client is sent away after 8 s, and must ask again once it returns",
             withExceptions = AssertionError.class)
