@@ -28,6 +28,10 @@ A read then asks no further validator, and its time limits and those of its conn
 ## What it cost, and what remains
 
 Nothing on a fast line. A slow one still carries up to 2q - n copies, and most commands still give a read 30 s. If no more validators can serve a reply than may lie, it must arrive within 15 s.
+A validator that has yet to begin its reply counts as silent, so starved ones can still all be asked.
+
+At 4 Mbit/s the export now took 24 s and the hand-over 21 s. The bid took 42 s and 19 MB, about ten copies, with its ten validators on four cores.
+At 3 Mbit/s the TypeScript client read 20,000 lots from seven validators in 14 s, where it had failed. Each is one run.
 
 ## The tests
 

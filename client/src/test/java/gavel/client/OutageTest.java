@@ -131,6 +131,22 @@ class OutageTest extends OnScriptedCluster {
         }
     }
 
+    /** Another client's new bid could still count then. */
+    @ParameterizedTest
+    @ValueSource(ints = {280, 200, 100})
+    void aBidThatWasTurnedAwayIsSentAgainIfTheQuorumReturnsInTheLastMoments(int beforeMs) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ManualTransport client = withoutQuorum(seed);
+            client.runMs(CLOSE_MS - 5_000 - client.nowMs());
+            CompletableFuture<Fate> fate = client.send(entry());
+            client.runMs(5_000 - beforeMs);
+
+            client.script = this::acknowledge;
+            client.runMs(beforeMs - 40);
+            assertThat(fate).as("seed %d", seed).matches(OutageTest::hasReceipt);
+        }
+    }
+
     @Test
     void aClientWhoseValidatorsAreAllFullDialsAnotherAtOnce() {
         for (int seed = 0; seed < SEEDS; seed++) {

@@ -30,15 +30,12 @@ final class Outage {
 
     /**
      * About as long as the outage has lasted, but no more than half the time that is left, and no less than
-     * {@code leastNs}. It never steps over the last moment for a try.
+     * {@code leastNs}.
      *
      * @param usableNs from the latest try until the last moment at which another is sure to be in time
      */
     long gapNs(long leastNs, long usableNs, RandomGenerator random) {
         long meanNs = Math.max(leastNs, Math.min(Math.min(lastedNs, LONGEST_GAP_NS), usableNs / 2));
-        long gapNs = random.nextLong(meanNs / 2, meanNs * 3 / 2);
-        // The last tries of all clients must not come in one instant.
-        long lastNs = usableNs - random.nextLong(leastNs / 4);
-        return lastNs > leastNs / 4 ? Math.min(gapNs, lastNs) : gapNs;
+        return random.nextLong(meanNs / 2, meanNs * 3 / 2);
     }
 }

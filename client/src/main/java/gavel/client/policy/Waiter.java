@@ -8,6 +8,9 @@ final class Waiter {
     /** One try in this many may be to a new validator. A handshake costs as much as five requests. */
     private static final int TRIES_PER_DIAL = 4;
 
+    /** After the third there is hardly time for a round of votes. */
+    private static final int LAST_CALLS = 3;
+
     final long turn;
 
     /** When the latest try was, or would have been. */
@@ -85,8 +88,9 @@ final class Waiter {
 
     void awaitNextTry() {
         long sinceNs = transport.monotonicNs() - askedNs;
-        long usableNs = delivery.deadline.untilCloseNs() + sinceNs - routes.trustNs();
-        delivery.rest(routes.outage.gapNs(troubleNs(), usableNs, transport.random()) - sinceNs, () -> {
+        long leftNs = delivery.deadline.untilCloseNs() + sinceNs;
+        long gapNs = routes.outage.gapNs(troubleNs(), leftNs - routes.trustNs(), transport.random());
+        delivery.rest(Math.min(gapNs, untilLastCallNs(leftNs)) - sinceNs, () -> {
             woken = false;
             noteTrouble();
             delivery.sendOne();
@@ -121,6 +125,23 @@ final class Waiter {
             woken = true;
             delivery.sendOne();
         }
+    }
+
+    /**
+     * No wait steps over the last moment at which a try is sure to be in time. New bids still count after that, so one that
+     * no validator holds goes again each time that what is left has halved.
+     */
+    private long untilLastCallNs(long leftNs) {
+        for (int call = 0; call < (isHeld() ? 1 : LAST_CALLS); call++) {
+            long marginNs = routes.trustNs() >> call;
+            // The last tries of all clients must not come in one instant.
+            long spreadNs = marginNs * 3 / 8;
+            long untilNs = leftNs - marginNs - transport.random().nextLong(spreadNs);
+            if (untilNs > spreadNs) {
+                return untilNs;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** Longer than a few dead or dishonest validators can hold a bid. */
