@@ -295,7 +295,7 @@ test("the board tells replaced, withdrawn, revoked and suspended bids apart, and
   const board = await market.open(`${market.board()}#/auctions/${auction}/lots/0`);
   await see(board, "Sold to solar for 1,500.00");
   await see(board, "Its price was first acknowledged at");
-  await row(board, "solar", "1,500.00", "Replaced").waitFor();
+  await row(board, "solar", "1,500.00", "Sent again").waitFor();
   await row(board, "wind", "1,700.00", "Replaced").waitFor();
   await row(board, "wind", "2,000.00", "Withdrawn").waitFor();
   await row(board, "wind", "Withdrawal").waitFor();

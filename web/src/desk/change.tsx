@@ -23,7 +23,9 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
   const name = { lot: bid.lot, slot: bid.slot };
-  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
+  // Once a cancelled listing has a successor, its bids are excluded here and wait there.
+  const movedOn = ({ state }: OwnBid) => state === "excluded";
+  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other) || movedOn(other)));
   const isAsShown = onLot.some(
     (now) => now.line === bid.line && now.reference === bid.reference && ask(now) === ask(bid),
   );
