@@ -241,7 +241,10 @@ final class OwnAuction {
 
     private List<Draft> drafts(View view, List<Word> words, Survey.Reading reading, Caller caller) {
         Dating dating = new Dating(view, timing(view, reading, caller), centsBesideDeposits());
-        return words.stream().flatMap(word -> dating.follow(word).stream()).toList();
+        return words.stream()
+                .filter(word -> word.listing.in(word.slot).isPresent())
+                .flatMap(word -> dating.follow(word).stream())
+                .toList();
     }
 
     private static Stream<Word> untimed(View view) {
