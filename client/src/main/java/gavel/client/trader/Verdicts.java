@@ -173,7 +173,11 @@ final class Verdicts {
                 .anyMatch(seen -> seen.isUntimed()
                         && seen.isWithdrawal()
                         && unseen.stream().allMatch(old -> !old.isWithdrawal() && line.continues(seen, old)));
-        if (unseen.isEmpty() || wereWithdrawn || unseen.getFirst().saysTheSame(word)) {
+        // A plan is not shown the sweeps above a withdrawn line, and they ended nothing there.
+        boolean wasEmpty = unseen.stream().allMatch(Word::sweeps)
+                && line.below(word)
+                        .anyMatch(seen -> seen.isWithdrawal() && step.latest().equals(Optional.of(seen.slot)));
+        if (unseen.isEmpty() || wasEmpty || wereWithdrawn || unseen.getFirst().saysTheSame(word)) {
             return Optional.empty();
         }
         boolean another = step.action() == Action.PLACE
