@@ -44,6 +44,10 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
     await desk.getByLabel("Quantity (MW)").fill(megawatts);
     await desk.getByLabel("Your reference").fill(reference);
     await press(desk, "Preview");
+    if (reference === "base") {
+      await see(desk, "Beside your 30 MW at 9.00");
+      await desk.getByLabel("I want both to stand").check();
+    }
     await press(desk, "Seal and send 1 bid");
     await row(desk, `${megawatts} MW at ${price}.00`, "Sealed").waitFor();
   }

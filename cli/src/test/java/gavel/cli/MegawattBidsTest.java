@@ -95,7 +95,9 @@ class MegawattBidsTest {
         String step = "lot,amount,quantity,deposit,reference\nhour,5,20,500,";
         assertThat(gives(2, "bid send " + venue.file(step)).err()).contains("gavel bid set", "--further");
         gives(0, "bid send " + venue.file(step + "\nhour,5,10,500,base"));
-        gives(0, "bid place hour 5 --quantity 30 --deposit 500");
+        assertThat(gives(2, "bid place hour 5 --quantity 30 --deposit 500").err())
+                .contains("both could win", "--further");
+        gives(0, "bid place hour 5 --quantity 30 --deposit 500 --further");
         assertThat(gives(0, "bid place hour 5 --quantity 30 --deposit 500").err())
                 .contains("not placed twice");
         assertThat(gives(2, "bid replace base 6").err()).contains("needs a quantity");

@@ -123,13 +123,15 @@ final class Placing {
 
         void place(List<Integer> rows) {
             List<Integer> left = new ArrayList<>();
+            OtherLines others =
+                    new OtherLines(view, lot, rows.stream().map(wishes::get).toList());
             for (int row : rows) {
                 rowsWith.merge(twins(wishes.get(row)), 1, Integer::sum);
                 String line = wishes.get(row).line();
                 if (line.isEmpty()) {
                     left.add(row);
                 } else {
-                    onItsLine(row, line(Line.parse(line)));
+                    onItsLine(row, line(Line.parse(line)), others);
                 }
             }
             Set<Line> numbered = Set.copyOf(taken);
@@ -142,14 +144,19 @@ final class Placing {
             }
         }
 
-        private void onItsLine(int row, LineView line) {
+        private void onItsLine(int row, LineView line, OtherLines others) {
             Wish wish = wishes.get(row);
             if (!taken.add(line.id().line())) {
                 planner.mistake(wish.row(), wish.sharesLine());
             } else if (hasHad(line, wish)) {
                 repeat(row, line);
             } else {
-                seal(row, line, List.of(), List.of());
+                others.withItsReference(wish, line).ifPresent(mistake -> planner.mistake(wish.row(), mistake));
+                seal(
+                        row,
+                        line,
+                        List.of(),
+                        others.withItsAmount(wish, line).stream().toList());
             }
         }
 
@@ -235,8 +242,6 @@ final class Placing {
 
         private void placeFresh(List<Integer> rows) {
             boolean curve = planner.setting.terms().delivery(lot).isPresent();
-            // A step joins its curve unasked, but a file that lacks a standing step is probably a correction.
-            boolean joins = curve && wishes.get(rows.getFirst()).row().isEmpty();
             boolean further = planner.consent.kinds().contains(Slip.Kind.FURTHER);
             // A bid on line 1 that only waits gives way to a new one.
             LineView first = line(Line.FIRST);
@@ -250,7 +255,7 @@ final class Placing {
             others.stream()
                     .filter(line -> !line.isWanted() && line.possibleBid().isPresent())
                     .forEach(line -> carrying.finish(line, line.top().orElseThrow()));
-            if (!further && !joins) {
+            if (!further) {
                 planner.watch(lot);
             }
             int lead = lead(rows);
@@ -269,12 +274,12 @@ final class Placing {
             for (int row : sound) {
                 Wish wish = wishes.get(row);
                 boolean sole = row == lead && firstIsFree && !further && beside.isEmpty();
-                List<Slip> slips = beside.isEmpty() || joins
+                List<Slip> slips = beside.isEmpty()
                         ? List.of()
                         : List.of(Planner.slip(
                                 Slip.Kind.FURTHER,
                                 subject,
-                                wish.mistake("amount", curve ? BESIDE_STEPS : besideText(shown))));
+                                wish.mistake("amount", besideText(wish, shown.getFirst()))));
                 seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
             }
         }
@@ -295,12 +300,14 @@ final class Placing {
                                     : open.thenComparing(wish -> view.furtherLine(wish, 0))));
         }
 
-        private static String besideText(List<OwnBid> beside) {
-            return "you already have a bid%s on this lot, and the higher of the two would win. To correct it, replace it"
-                    .formatted(beside.getFirst()
-                            .amount()
-                            .map(amount -> " of " + amount)
-                            .orElse(""));
+        private static String besideText(Wish wish, OwnBid other) {
+            boolean curve = wish.quantity().isPresent();
+            return curve && wish.row().isPresent()
+                    ? BESIDE_STEPS
+                    : "you already have a bid%s on this lot, and %s. To correct it, replace it"
+                            .formatted(
+                                    other.ask().map(ask -> " of " + ask).orElse(""),
+                                    curve ? "both could win" : "the higher of the two would win");
         }
 
         private boolean sharesReference(Wish wish, boolean firstIsFree) {

@@ -1,0 +1,67 @@
+package gavel.client.trader;
+
+import gavel.protocol.bid.Line;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** A lot's bids on the lines that a request does not name. They stay, so a numbered row that means one of them would double it. */
+final class OtherLines {
+    private static final String REMEDY = "To move it, set the whole book, or withdraw it first";
+
+    private final View view;
+    private final Map<Long, Line> byMark = new HashMap<>();
+
+    /** Only lines that Gavel may have chosen, since a program may give two of its own lines one amount. */
+    private final Map<Ask, Line> byAmount = new HashMap<>();
+
+    OtherLines(View view, String lot, List<Wish> rows) {
+        this.view = view;
+        Set<String> named = rows.stream().map(Wish::line).collect(Collectors.toSet());
+        for (LineView other : view.on(lot)) {
+            Line line = other.id().line();
+            if (other.isWanted() && !named.contains(line.toString())) {
+                Word bid = other.top().orElseThrow();
+                byMark.put(bid.mark, line);
+                if (line.number().isEmpty()) {
+                    bid.amount.ifPresent(ask -> byAmount.put(ask, line));
+                } else if (line.equals(Line.FIRST)) {
+                    bid.amount.ifPresent(ask -> byAmount.putIfAbsent(ask, line));
+                }
+            }
+        }
+    }
+
+    /** The mistake of a row that brings another line's reference to its own. */
+    Optional<String> withItsReference(Wish wish, LineView own) {
+        if (wish.reference().isEmpty() || byMark.isEmpty()) {
+            return Optional.empty();
+        }
+        Set<Long> marks = view.marks(wish.lot(), wish.reference());
+        if (own.isWanted() && marks.contains(own.top().orElseThrow().mark)) {
+            return Optional.empty();
+        }
+        return marks.stream()
+                .filter(byMark::containsKey)
+                .findFirst()
+                .map(mark -> wish.mistake(
+                        "reference",
+                        "the bid with this reference is on line %s, and would stand too. %s"
+                                .formatted(byMark.get(mark), REMEDY)));
+    }
+
+    /** A bid that is only re-priced to the amount of line 1 is no slip. */
+    Optional<Slip> withItsAmount(Wish wish, LineView own) {
+        return Optional.ofNullable(byAmount.get(wish.ask()))
+                .filter(line -> wish.reference().isEmpty() && !(own.isWanted() && line.equals(Line.FIRST)))
+                .map(line -> Planner.slip(
+                        Slip.Kind.FURTHER,
+                        wish.lot() + " " + wish.line() + " " + line,
+                        wish.mistake(
+                                "line",
+                                "you have the same bid on line %s, and both would stand. %s".formatted(line, REMEDY))));
+    }
+}
