@@ -182,13 +182,17 @@ components:
         withdrawn: {type: integer}
         unchanged: {type: integer}
     Form:
-      description: An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
+      description: |
+        An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
+        To confirm a plan, send the same rows with every step's `latest` in `shown`. A replacement or withdrawal is then left out if a new
+        bid has taken the place of its own. Any other instruction sends nothing if a bid that it would override has changed.
       type: object
       required: [kind, rows]
       properties:
         kind: {$ref: "#/components/schemas/Kind"}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         allow: {type: array, items: {type: string}}
+        shown: {type: array, items: {$ref: "#/components/schemas/Digest"}}
     Overview:
       type: object
       required: [account, board, auctions]

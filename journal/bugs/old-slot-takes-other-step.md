@@ -6,6 +6,8 @@
 
 **Cause.** A book gives changed rows the lowest free lines, and two words on one line count as one bid if neither has a reference.
 
-**Fix.** None yet.
+**Fix.** Nothing says which of a book's changed rows an earlier step became. So a slot of a bid with no reference stops the command if a book has changed that line's amount since, unless the lot has only ever had one line.
 
-**Test.** `UnmeantBidsTest.aSlotNeverNamesTheStepThatALaterBookPutOnItsLine`, which is expected to fail.
+**Cost.** Such a step must be named by its present slot or its line, even if the book numbered its rows, since entries do not show who chose a line.
+
+**Tests.** `UnmeantBidsTest.aSlotNeverNamesTheStepThatALaterBookPutOnItsLine`, and its transcript in `WrongBidTest`.

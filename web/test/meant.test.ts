@@ -110,6 +110,43 @@ test("but not a new bid that has taken the place of one", async () => {
   assert.deepEqual(await standing(auction), ["north 1900.00"]);
 });
 
+test("a withdrawal file's row for a bid that is gone leaves the next bid on its line", async () => {
+  const { auction, desk } = await deskWith("next", "south,1400");
+  const file = (north: string) => market.file("orders.csv", ["lot,amount,reference", north, "south,1400,"]);
+  await market.bid("hydro", auction, "set", file("north,1100,old"));
+  await market.bid("hydro", auction, "set", file("north,1300,new"));
+  await upload(desk, file("north,1100,old"), WITHDRAWALS);
+  await press(desk, "Withdraw 2 bids");
+  await see(desk, "verified receipt");
+  assert.deepEqual(await standing(auction), ["north 1300.00"]);
+});
+
+test("a withdrawal file's row with only a lot ends a bid that is on its way there", async () => {
+  const { auction, desk } = await deskWith("late", "north,2800");
+  const { client } = market;
+  const sealer = market.sealer(auction, "hydro", await client.clock());
+  const late = sealer.bid({ lot: 0, line: 2, amountCents: 390_000n, depositCents: 500_000n });
+  await upload(desk, bids("north,"), WITHDRAWALS);
+  await press(desk, "Withdraw 1 bid");
+  await see(desk, "verified receipt");
+  assert.equal((await client.place(late)).type, "acknowledged");
+  assert.deepEqual(await standing(auction), []);
+});
+
+test("a book withdraws no bid that its preview did not show, until the trader has seen it", async () => {
+  const { auction, desk } = await deskWith("booked", "north,2800");
+  await upload(desk, bids("north,2700"), "My whole book");
+  await see(desk, "Check before you send");
+  await market.bid(market.bareKey("hydro"), auction, "place", "west", "1900");
+  await press(desk, "Set the book of 1 bid");
+  await see(desk, /verified receipt|on west have changed since the preview/);
+  assert.deepEqual(await standing(auction), ["north 2800.00", "west 1900.00"]);
+  await row(desk, "west", "1,900.00", "No bid").waitFor();
+  await press(desk, "Set the book of 1 bid");
+  await see(desk, "It withdrew 1,900.00 on west");
+  assert.deepEqual(await standing(auction), ["north 2700.00"]);
+});
+
 test("an open desk shows within seconds what another machine does, in its dialog too", async () => {
   const { auction, desk } = await deskWith("watched", "north,2800");
   await change(desk, "north");

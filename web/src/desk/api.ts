@@ -39,7 +39,6 @@ export interface Pulse {
 export interface OwnBid {
   slot: Hex;
   lot: string;
-  /** With the lot, it names the bid through all its changes. */
   line: string;
   /** With a quantity, it is the price for each MWh. */
   amount?: string;
@@ -91,6 +90,8 @@ export interface Form {
   rows: Row[];
   /** The ids of the slips that the trader means. */
   allow?: string[];
+  /** The `latest` of its preview's steps, so that it overrides no bid that the trader has not seen. */
+  shown?: Hex[];
 }
 
 export interface Slip {
@@ -177,12 +178,6 @@ export const lacksReceipt = ({ state, rank, change }: OwnBid) => state === "unco
 /** Whether it counts, or may. */
 export const stands = ({ state }: OwnBid) => state === "acknowledged" || state === "unconfirmed";
 export const waits = ({ state }: OwnBid) => state === "waiting";
-
-/** A slot still names its bid after a replacement, and unlike a line it never names a new bid that has taken its place. */
-export const nameOf = ({ lot, line, slot }: OwnBid): Row => ({ lot, line, slot });
-export const subjectOf = ({ lot, line, from }: Step): Row => (from ? nameOf(from) : { lot, line });
-export const isSameBid = (one: Pick<Row, "lot" | "line">, other: Pick<Row, "lot" | "line">) =>
-  one.lot === other.lot && one.line === other.line;
 
 export const cents = (money: string) => BigInt(money.replace(".", ""));
 

@@ -1,20 +1,11 @@
 /** The way of every instruction: from a form to its preview, and from there to its outcome. None waits for another. */
 import { useRef, useState } from "preact/hooks";
-import {
-  type Auction,
-  auctionApi,
-  Declined,
-  type Form,
-  type Outcome,
-  type Plan,
-  type Progress,
-  subjectOf,
-} from "./api.ts";
+import { type Auction, auctionApi, Declined, type Form, type Outcome, type Plan, type Progress } from "./api.ts";
 
 export interface Draft {
   form: Form;
   plan: Plan;
-  /** Whether its replacements are to stand even if their bids change before it is sent. */
+  /** Whether it is to stand even if its bids change before it is sent. */
   overrides: boolean;
 }
 
@@ -24,25 +15,17 @@ export interface Sent {
   answer?: { outcome: Outcome; atMs: number };
 }
 
-/** So that exactly the bids of the preview are changed, and only from the amounts that it showed. */
-export function confirmed({ form, plan, overrides }: Draft): Form {
-  switch (form.kind) {
-    case "withdraw":
-      return { ...form, rows: plan.steps.map(subjectOf) };
-    case "replace":
-      return {
-        ...form,
-        rows: plan.steps.map((step) => ({
-          ...subjectOf(step),
-          amount: step.amount,
-          quantity: step.quantity?.toString(),
-          deposit: step.deposit,
-          ifLatest: overrides ? undefined : step.latest,
-        })),
-      };
-    default:
-      return form;
+/** The rows go as the trader gave them, and the library holds them to what the preview showed. */
+export function confirmed({ form, plan: { steps }, overrides }: Draft): Form {
+  if (overrides && form.kind === "book") {
+    return form;
   }
+  const pinsAmounts = form.kind === "replace" && !overrides;
+  return {
+    ...form,
+    rows: pinsAmounts ? form.rows.map((row, at) => ({ ...row, ifLatest: steps[at]?.latest })) : form.rows,
+    shown: steps.flatMap(({ latest }) => latest ?? []),
+  };
 }
 
 export function useInstructions(auction: Auction, onChange: () => void) {
@@ -110,7 +93,8 @@ export function useInstructions(auction: Auction, onChange: () => void) {
       setSent((all) => all.filter((each) => each.form !== form));
       const isMistake = error instanceof Declined && error.why === "mistake";
       if (isMistake) {
-        void revise({ ...(previewed?.form ?? form), allow: [] }, previewed?.overrides);
+        // A program that keeps changing one bid must not hold a book up for ever.
+        void revise({ ...(previewed?.form ?? form), allow: [] }, form.kind === "book" || previewed?.overrides);
       }
       if (!isMistake || previewed) {
         setFailure(error);

@@ -3,7 +3,7 @@ import { useEffect, useRef } from "preact/hooks";
 import { count, date, money, number, sum } from "../ui/format.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
-import { type Auction, cents, type Form, isSameBid, type Slip, type Step, subjectOf } from "./api.ts";
+import { type Auction, cents, type Form, type Row, type Slip, type Step, stands, waits } from "./api.ts";
 import type { Draft } from "./instructions.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask, lines, sentence } from "./words.ts";
@@ -34,6 +34,13 @@ const SLIPS: Record<Slip["kind"], { note: string; consent: string }> = {
   unread: { note: "Not checked", consent: "I mean it: send without that check" },
 };
 
+const isSameBid = (row: Row, step: Step) => row.lot === step.lot && row.line === step.line;
+const subjectOf = ({ lot, line, from }: Step): Row => ({ lot, line, slot: from?.slot });
+
+/** The bid that the step changes. Its line may show one that has ended, or one that its row does not name. */
+const changed = ({ action, from }: Step) =>
+  from && (stands(from) || waits(from)) && action !== "pass_over" && action !== "leave_out" ? from : undefined;
+
 const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) => cents(each ?? "0"))));
 
 /** Placing again also covers withdrawals, and bids that are in the new listing already. Neither is news. */
@@ -55,10 +62,10 @@ function figures(kind: Form["kind"], steps: Step[], terms: Terms): Record<string
     terms.takesDeposits && kind !== "withdraw" ? { "Their deposits": total(fresh.map(({ deposit }) => deposit)) } : {};
   // Prices for each MWh do not add up to anything.
   if (steps.some(({ lot }) => terms.divisible.has(lot))) {
-    const megawatts = fresh.reduce((all, step) => all + (step.quantity ?? step.from?.quantity ?? 0), 0);
+    const megawatts = fresh.reduce((all, step) => all + (step.quantity ?? changed(step)?.quantity ?? 0), 0);
     return { Bids: number(fresh.length), "Their MW": number(megawatts), ...deposits };
   }
-  const [before, after] = [total(fresh.map(({ from }) => from?.amount)), total(fresh.map((step) => step.amount))];
+  const [before, after] = [total(fresh.map((step) => changed(step)?.amount)), total(fresh.map((step) => step.amount))];
   switch (kind) {
     case "replace":
       return { Bids: number(fresh.length), "Amounts now": before, "Amounts then": after };
@@ -81,6 +88,7 @@ function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { 
     <>
       {notes.length > 0 ? <Pill tone="bad">{notes.join(". ")}</Pill> : <span class="note">{ACTIONS[action]}</span>}
       {action === "replace" && deposit !== from?.deposit && <div class="remark">New deposit: {amount(deposit)}</div>}
+      {action === "place" && from && <div class="remark">In place of your {ask(from)}</div>}
       {whyLeftOut && <div class="remark">{sentence(whyLeftOut)}</div>}
     </>
   );
@@ -106,7 +114,7 @@ function columns(form: Form, terms: Terms, onForm: (form: Form) => void): Column
   const now: Column<Step> = {
     heading: "Now",
     numeric: true,
-    cell: ({ from }) => (from ? ask(from) : "No bid"),
+    cell: (step) => (changed(step) ? ask(step.from) : "No bid"),
   };
   const offer = (heading: string): Column<Step> => ({
     heading,
@@ -117,8 +125,8 @@ function columns(form: Form, terms: Terms, onForm: (form: Form) => void): Column
     ? [{ heading: "Deposit", numeric: true, cell: (step) => amount(step.deposit) }]
     : [];
   const placed = [offer(terms.divisible.size > 0 ? "Bid" : "Amount"), ...deposit];
-  const changed = [now, offer("Then")];
-  const amounts = { place: placed, again: placed, replace: changed, book: [...changed, ...deposit], withdraw: [now] };
+  const both = [now, offer("Then")];
+  const amounts = { place: placed, again: placed, replace: both, book: [...both, ...deposit], withdraw: [now] };
   return [
     ...(form.kind === "again" ? [tick] : []),
     { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
@@ -138,7 +146,7 @@ function Slips({ slips, allowed, onAllow }: { slips: Slip[]; allowed: Set<string
       <Notice key={kind} tone="bad">
         {lines(ofKind.map(({ message }) => message))}
         {kind === "further" &&
-          "\nTo replace it, cancel this, and press Change beside it or give the file as new amounts."}
+          "\nTo replace it, cancel this, and press Change beside it, or give the file as “New amounts for my bids” or “My whole book”."}
         <label>
           <input
             type="checkbox"

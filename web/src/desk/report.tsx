@@ -2,7 +2,7 @@
 import { count, message, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, Declined, type Form, isSameBid, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
+import { type Auction, Declined, type Form, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
 import { ask, lines, sentence } from "./words.ts";
@@ -44,7 +44,10 @@ function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): 
   const done = rows.filter(({ verdict }) => verdict === "done").length;
   if (kind === "book" && done > 0 && done === rows.length) {
     const size = rows.filter(({ step }) => step.action !== "withdraw").length;
-    return `Your book of ${count(size, "bid")} in ${auction.name} has a verified receipt.`;
+    const ended = rows.flatMap(({ step }) =>
+      step.action === "withdraw" ? `it withdrew ${ask(step.from)} on ${step.lot}` : [],
+    );
+    return `Your book of ${count(size, "bid")} in ${auction.name} has a verified receipt.\n${lines(ended)}`.trim();
   }
   return `${DONE[kind]} in ${auction.name}, with a verified receipt: ${number(done)} of ${count(rows.length, "bid")}.`;
 }
@@ -72,11 +75,8 @@ function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone]
 
 /** The replacements that were left out because their bids had changed, and that can still be made. */
 function leftOut(form: Form, { rows }: Outcome): Form | undefined {
-  const steps = rows
-    .filter(({ verdict, step }) => verdict === "left_out" && step.from?.state !== "withdrawn")
-    .map(({ step }) => step);
   const again = form.rows
-    .filter((row) => steps.some((step) => isSameBid(step, row)))
+    .filter((_, at) => rows[at]?.verdict === "left_out" && rows[at].step.from?.state !== "withdrawn")
     .map(({ ifLatest: _, ...row }) => row);
   return form.kind === "replace" && again.length > 0 ? { kind: "replace", rows: again } : undefined;
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has 10,000 euros under a credit limit and no rival, so each megawatt that it wins costs one euro. */
 class UnmeantBidsTest {
@@ -41,7 +40,6 @@ class UnmeantBidsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "unnamed steps on one line pass for one bid", withExceptions = AssertionError.class)
     void aSlotNeverNamesTheStepThatALaterBookPutOnItsLine() {
         give(home, "bid set " + curve("DE,30,70,"));
         String slot =

@@ -6,9 +6,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeded histories of each kind. A kind that still fails is marked, and each of its failures has a transcript of its own. */
+/** Seeded histories of each kind. Each failure that a longer search finds has a transcript of its own. */
 class GeneratedHistoriesTest {
     private static final int HISTORIES = 60;
 
@@ -29,7 +28,6 @@ class GeneratedHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "see WrongBidTest and OrderOfInstructionsTest", withExceptions = AssertionError.class)
     void theTraderPaysWhatItMeantWhateverHappens() {
         check(Oracle.MONEY, "all");
     }

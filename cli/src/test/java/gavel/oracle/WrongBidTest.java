@@ -11,7 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
     @Test
-    @ExpectedToFail(value = "a numbered row looks only at its own line", withExceptions = AssertionError.class)
     void aCurveThatIsSentAgainWithNumbersStandsOnce() {
         check("""
                 main> place DE 30x70 base, DE 20x50 peak
@@ -21,7 +20,15 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a numbered row looks only at its own line", withExceptions = AssertionError.class)
+    void aCurveWithoutReferencesThatIsSentAgainWithNumbersStandsOnce() {
+        check("""
+                main> place DE 30x70, DE 20x50
+                main> place DE 30x70 #1, DE 20x50 #2
+                stands DE 30x70, DE 20x50
+                """);
+    }
+
+    @Test
     void aNumberedRowDoesNotDoubleAReference() {
         check("""
                 main> place north 40 a
@@ -30,7 +37,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a typed step needs no --further", withExceptions = AssertionError.class)
     void aSecondBidDoesNotJoinACurveUnasked() {
         check("""
                 main> place DE 50x70
@@ -120,9 +126,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a withdrawal by reference follows a bid to another line",
-            withExceptions = AssertionError.class)
     void aWithdrawalBySlotFromAnOutageFollowsItsBid() {
         check("""
                 main> place north 90 a
@@ -135,9 +138,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "all bids without a reference on one line count as one",
-            withExceptions = AssertionError.class)
     void anOldSlotDoesNotNameTheStepThatABookPutOnItsLine() {
         check("""
                 main> set DE 30x70

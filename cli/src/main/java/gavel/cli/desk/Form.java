@@ -24,8 +24,9 @@ import java.util.function.Function;
  *
  * @param rows for {@code AGAIN}, the bids to leave out
  * @param allow the ids of the slips that the trader means
+ * @param shown see {@link Consent}
  */
-record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
+record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set<Digest>> shown) {
     enum Kind {
         PLACE,
         BOOK,
@@ -134,7 +135,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     /** A whole book from a program. That sees no preview, so it allows slips by their kind. */
     record Book(List<Row> rows, Optional<Set<Slip.Kind>> allow) {
         Request request() {
-            return new Form(Kind.BOOK, rows, Optional.empty()).request();
+            return new Form(Kind.BOOK, rows, Optional.empty(), Optional.empty()).request();
         }
 
         Consent consent() {
@@ -149,7 +150,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
             case REPLACE -> rows(Repricing.FILE.read(fileName, file), Row::of);
             case WITHDRAW, AGAIN -> rows(BidName.FILE.read(fileName, file), Row::of);
         };
-        return new Form(kind, rows, Optional.empty());
+        return new Form(kind, rows, Optional.empty(), Optional.empty());
     }
 
     Request request() {
@@ -163,7 +164,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow) {
     }
 
     Consent consent() {
-        return new Consent(Set.of(), allow.orElse(Set.of()));
+        return new Consent(Set.of(), allow.orElse(Set.of()), shown);
     }
 
     private <T> List<T> each(Function<Row, T> convert) {

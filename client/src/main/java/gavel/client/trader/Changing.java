@@ -25,12 +25,14 @@ final class Changing {
     private final Planner planner;
     private final View view;
     private final Finder finder;
+    private final Previewed previewed;
     private final Set<LineId> claimed = new HashSet<>();
 
     Changing(Planner planner) {
         this.planner = planner;
         this.view = planner.view;
         this.finder = new Finder(view);
+        this.previewed = new Previewed(view, planner.consent);
     }
 
     void replace(List<Repricing> repricings) {
@@ -76,10 +78,13 @@ final class Changing {
         BidName name = row.bid();
         Finder.Found found = finder.find(name, claimed);
         Optional<LineView> changed = Stream.concat(found.lines().stream(), found.former().stream())
+                .filter(line -> line.shown().isPresent())
                 .findFirst()
-                .filter(line -> row.ifLatest().isPresent()
-                        && !row.ifLatest().equals(line.top().map(top -> top.slot)));
+                .filter(line -> previewed.isAnotherBid(line)
+                        || (row.ifLatest().isPresent()
+                                && !row.ifLatest().equals(line.top().map(top -> top.slot))));
         if (changed.isPresent()) {
+            changed.filter(found.lines()::contains).ifPresent(line -> claimed.add(line.id()));
             return changed.map(line -> changedSincePreview(row, line));
         }
         if (found.lines().stream().noneMatch(LineView::isLive)) {
@@ -203,6 +208,11 @@ final class Changing {
     }
 
     private Step withdraw(BidName name, LineView line) {
+        if (previewed.isAnotherBid(line)) {
+            return Planner.step(Action.WITHDRAW, line, name.reference(), Optional.empty(), Money.ZERO, List.of())
+                    .leftOut(Optional.of("a new bid has been placed on %s since the preview, and it stands"
+                            .formatted(line.id().lot())));
+        }
         Optional<Word> old = line.own().filter(word -> word.mark != Word.GUARD).findFirst();
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
         long mark = old.map(word -> word.mark)
@@ -216,8 +226,12 @@ final class Changing {
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
         boolean wasRenewed = name.which().equals(name.lot());
-        boolean onAnyLine =
-                name.line().isEmpty() && (name.which().isEmpty() || name.which().equals(reference));
+        boolean onAnyLine = name.line().isEmpty()
+                && (name.which().isEmpty()
+                        || name.which().equals(reference)
+                        || (!reference.isEmpty()
+                                && old.filter(bid -> isOnlyOneWith(reference, bid))
+                                        .isPresent()));
         Reach reach = namesBid && !isUnseen
                 ? (onAnyLine ? Reach.ITS_REFERENCE : Reach.ITS_BID)
                 : name.line().isEmpty() || wasRenewed ? Reach.ITS_LOT : Reach.ITS_LINE;
@@ -254,6 +268,12 @@ final class Changing {
                     name,
                     "the bid on " + line.id().lot()
                             + " does not fit the rest of this row: if you mean it, name it by its reference or its slot");
+        }
+        if (finder.isLostInABook(name, line)) {
+            return mistake(
+                    name,
+                    "a book has changed the bids on %s since that slot, and with no reference nothing says which of them you mean: name one as it is listed now"
+                            .formatted(line.id().lot()));
         }
         if (!claimed.add(line.id())) {
             return mistake(name, NAMED_TWICE);

@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import gavel.wire.Digest;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -9,13 +11,20 @@ import java.util.stream.Stream;
  *
  * @param kinds every slip of these kinds
  * @param ids single slips, as a preview showed them
+ * @param shown the {@link Plan.Step#latest} of a preview's steps. A replacement or withdrawal is then left out if a new bid has taken the
+ *     place of its own, and any other request sends nothing if a bid that it would override has changed
  */
-public record Consent(Set<Slip.Kind> kinds, Set<String> ids) {
+public record Consent(Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest>> shown) {
     public static final Consent NONE = of();
 
     public Consent {
         kinds = Set.copyOf(kinds);
         ids = Set.copyOf(ids);
+        shown = shown.map(Set::copyOf);
+    }
+
+    public Consent(Set<Slip.Kind> kinds, Set<String> ids) {
+        this(kinds, ids, Optional.empty());
     }
 
     /** @param anyAmount allows amounts outside their lots' ranges */
@@ -33,7 +42,12 @@ public record Consent(Set<Slip.Kind> kinds, Set<String> ids) {
 
     /** Covers what the plan showed, and nothing that has come about since. */
     public static Consent to(Plan plan) {
-        return new Consent(Set.of(), plan.slips().stream().map(Slip::id).collect(Collectors.toSet()));
+        return new Consent(
+                Set.of(),
+                plan.slips().stream().map(Slip::id).collect(Collectors.toSet()),
+                Optional.of(plan.steps().stream()
+                        .flatMap(step -> step.latest().stream())
+                        .collect(Collectors.toSet())));
     }
 
     public boolean covers(Slip slip) {

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the lines that a trader's names mean. */
@@ -72,6 +73,27 @@ final class Finder {
                                 .anyMatch(word ->
                                         word.amount.map(asked::describes).orElse(true)))
                         .orElse(true);
+    }
+
+    /**
+     * Whether the name is an old slot that may no longer mean the line's bid. A book deals a lot's changed rows that have no
+     * reference to any of its lines, so nothing says which of them an earlier one became.
+     */
+    boolean isLostInABook(BidName name, LineView line) {
+        String lot = line.id().lot();
+        List<Word> words = line.ofPresentBid();
+        int named = withSlot(lot, name.which()).stream()
+                .mapToInt(words::indexOf)
+                .max()
+                .orElse(0);
+        return named > 0
+                && words.get(named).mark == Entries.NO_MARK
+                && IntStream.range(0, named)
+                        .anyMatch(at ->
+                                words.get(at).isInSet() && !words.get(at).amount.equals(words.get(at + 1).amount))
+                && view.on(lot).stream()
+                        .anyMatch(other ->
+                                !other.id().equals(line.id()) && other.shown().isPresent());
     }
 
     /** The void bids that fit the name. */

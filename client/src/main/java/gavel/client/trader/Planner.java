@@ -102,6 +102,11 @@ final class Planner {
             case Request.Withdraw(List<BidName> names) -> new Changing(planner).withdraw(names);
             case Request.Again(List<BidName> without) -> new Carrying(planner).again(without);
         }
+        if (!(request instanceof Request.Replace || request instanceof Request.Withdraw)) {
+            new Previewed(planner.view, consent)
+                    .outdated(planner.steps)
+                    .forEach(why -> planner.mistake(Optional.empty(), why));
+        }
         if (!planner.together) {
             new Carrying(planner).takeAlong(planner.steps);
         }
