@@ -99,7 +99,12 @@ final class Changing {
             return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
-            Word old = line.top().orElseThrow();
+            // A withdrawal that has no receipt has not ended the bid.
+            Word old = line.top()
+                    .filter(top -> !top.isWithdrawal())
+                    .or(line::possibleBid)
+                    .or(line::top)
+                    .orElseThrow();
             if (old.isWithdrawal()) {
                 return withdrawn(name);
             }

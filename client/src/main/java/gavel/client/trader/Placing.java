@@ -168,8 +168,11 @@ final class Placing {
                     Map.entry(twins(wish), deposit),
                     _ -> thatHaveHad(wish, deposit)
                             .flatMap(Set::stream)
-                            .sorted(Comparator.comparingInt((LineView line) ->
-                                            view.age(line.all().getFirst()))
+                            .sorted(Comparator.comparing((LineView line) -> line.top()
+                                            .filter(top -> says(top, wish))
+                                            .isEmpty())
+                                    .thenComparingInt(
+                                            line -> view.age(line.all().getFirst()))
                                     .thenComparing(line -> !line.isWanted()))
                             .iterator());
             while (lines.hasNext()) {
@@ -210,6 +213,16 @@ final class Placing {
                         Action.PASS_OVER, line, wish.reference(), Optional.of(wish.ask()), top.deposit, List.of());
                 steps.put(row, step.leftOut(Optional.of(why)));
                 return;
+            } else if (!stands
+                    && wishes.size() == 1
+                    && wish.row().isEmpty()
+                    && !top.isProven()
+                    && line.possibleBid().isPresent()) {
+                // A file is sent again to finish the day's work. Whoever types the old bid may want it back instead.
+                planner.mistake(
+                        wish.row(),
+                        where.apply(
+                                "this bid was given before, and a later change to it is unconfirmed. To keep this amount, replace the bid with it"));
             } else if (stands && newDeposit) {
                 planner.mistake(
                         wish.row(),

@@ -331,7 +331,7 @@ class TwoMachinesTest {
         main.send(place("north", 100));
         main.send(Way.OUTAGE, replace("north", 190));
         auction.machine().send(replace("north", 50));
-        main.send(Way.UNREAD, place("north", 100));
+        main.send(Way.UNREAD, place(new Wish("north", money(100), Optional.empty(), "", Optional.of(2L))));
         assertThat(auction.standing()).containsExactly("north 50");
     }
 

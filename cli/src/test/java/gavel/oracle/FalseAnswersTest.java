@@ -1,0 +1,63 @@
+package gavel.oracle;
+
+import static gavel.oracle.Transcript.check;
+
+import org.junit.jupiter.api.Test;
+
+/** What a command says of its own outcome is true. */
+class FalseAnswersTest {
+    @Test
+    void theStandingBidsOwnWordsDoNotSendAStoredRaise() {
+        check("""
+                main> place north 20
+                main outage> replace north 50
+                main> place north 20
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aBidWhoseWithdrawalNeverLeftCanBeReplaced() {
+        check("""
+                main> place north 50
+                main outage> withdraw north
+                main> replace north 20
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aPriceThatCameBackOnAnotherStepIsNotCalledReplaced() {
+        check("""
+                main> set DE 30x10 #1, DE 20x10 #2
+                main> set DE 35x10 #1, DE 25x10 #2
+                main> set DE 40x10 #1, DE 30x10 #2
+                postpone
+                main> place DE 40x10, DE 30x10
+                stands DE 40x10, DE 30x10
+                """);
+    }
+
+    @Test
+    void aFoldersOwnBookIsNotBlamedOnAnotherMachine() {
+        check("""
+                main> place north 20
+                main> withdraw north #1
+                main> set DE 30x10
+                main> place north 50
+                """);
+    }
+
+    @Test
+    void placingAgainDoesNotCallAStandingBidOverridden() {
+        check("""
+                main> place north 20 #1, north 30 #2, DE 30x10
+                main> withdraw north #2
+                postpone
+                main> withdraw north
+                main> place north 50
+                main> again
+                main> again
+                """);
+    }
+}
