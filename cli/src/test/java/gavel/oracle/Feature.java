@@ -24,6 +24,8 @@ enum Feature {
     /** The trader gives no single bid or change. A history always has this if it may. */
     ONLY_BOOKS,
     DEPOSITS,
+    /** Programs that bid on a line without a read. */
+    SEALERS,
     TWO_MACHINES,
     BACKUPS(Step.Event.BACKUP),
     POSTPONEMENTS(Step.Event.POSTPONE),

@@ -2,6 +2,9 @@ package gavel.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Played;
+import gavel.oracle.history.Step;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +17,7 @@ class GeneratedHistoriesTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "references two_machines backups postponements lost_receipts",
+                "references several books two_machines backups postponements dropped_lots bars lost_receipts",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
             })
     void theTraderPaysWhatItMeant(String features) {
@@ -22,7 +25,7 @@ class GeneratedHistoriesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"references two_machines postponements outages"})
+    @ValueSource(strings = {"all", "curves several lines books deposits two_machines narrow_ranges outages"})
     void amountsDoNotShow(String features) {
         check(Oracle.SECRECY, features);
     }
@@ -30,6 +33,13 @@ class GeneratedHistoriesTest {
     @Test
     void theTraderPaysWhatItMeantWhateverHappens() {
         check(Oracle.MONEY, "all");
+    }
+
+    @Test
+    void aHistoryRepeatsToItsLastSlot() {
+        List<Step> history = Generator.history(Feature.parse("all"), 1);
+        List<Played> first = Oracle.play(history);
+        assertThat(Oracle.play(history)).isEqualTo(first);
     }
 
     private static void check(Oracle oracle, String features) {

@@ -54,7 +54,7 @@ final class Generator {
         random = new SplittableRandom(seed);
         features = allowed.stream()
                 .sorted()
-                .filter(feature -> feature == Feature.ONLY_BOOKS || chance(allowed.size() > 12 ? 45 : 75))
+                .filter(feature -> feature == Feature.ONLY_BOOKS || chance(allowed.size() > 12 ? 45 : 90))
                 .collect(Collectors.toSet());
         lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), Row.LOTS)) : List.of(Row.WHOLE);
     }
@@ -83,7 +83,7 @@ final class Generator {
         List<Fault> faults = Feature.brought(features, Fault.class);
         return command(
                 has(Feature.TWO_MACHINES, 45) ? Machine.OTHER : Machine.MAIN,
-                !faults.isEmpty() && !steps.isEmpty() && chance(35) ? pick(faults) : Fault.NONE);
+                !faults.isEmpty() && chance(steps.isEmpty() ? 15 : 40) ? pick(faults) : Fault.NONE);
     }
 
     /** The machine whose last command overlaps the next step. */
@@ -112,7 +112,11 @@ final class Generator {
             case AGAIN, RESEND, LIST -> List.of();
         };
         rows.stream().filter(row -> row.ask().isPresent()).forEach(stated::add);
-        return new Command(machine, pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA)), fault, verb, rows);
+        boolean isOnlyALine = verb == Verb.PLACE && rows.toString().matches("\\[north \\d+ #\\d]");
+        Via via = isOnlyALine && fault == Fault.NONE && has(Feature.SEALERS, 70)
+                ? Via.SEALER
+                : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
+        return new Command(machine, via, fault, verb, rows);
     }
 
     private Verb verb() {
@@ -140,7 +144,7 @@ final class Generator {
             Row row = new Row(
                     lot,
                     ask(lot, mayRepeat(verb) ? 0 : steps.size()),
-                    has(Feature.REFERENCES, 65) ? pick(REFERENCES.get(lot)) : "",
+                    has(Feature.REFERENCES, 65) ? REFERENCES.get(lot).get(chance(70) ? 0 : 1) : "",
                     0,
                     deposit(),
                     Ask.NONE);

@@ -2,6 +2,7 @@ package gavel.oracle;
 
 import gavel.oracle.history.Answer;
 import gavel.oracle.history.Ask;
+import gavel.oracle.history.Fault;
 import gavel.oracle.history.Played;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A history with other amounts, of which validators and the exchange must see just the same. */
@@ -67,30 +69,31 @@ final class Twin {
     }
 
     private static boolean isExcepted(List<Played> one, List<Played> other, int step) {
-        boolean sharesTraffic = one.get(step).step() instanceof Step.Command command
-                && command.fault().overlapsNext();
-        return stopped(one.get(step)) != stopped(other.get(step))
-                || !repeats(one, step).equals(repeats(other, step))
-                || (sharesTraffic && isExcepted(one, other, step + 1));
+        if (!(one.get(step).step() instanceof Step.Command command)) {
+            return false;
+        }
+        // Two steps that overlap share their traffic, and either may repeat the other.
+        boolean overlaps = command.fault().overlapsNext();
+        int last = overlaps ? step + 1 : step;
+        Predicate<List<Played>> stops = run -> run.get(step).answer().verdict() == Answer.Verdict.NOTHING_SENT
+                && (overlaps || run.get(step).traffic().isEmpty());
+        return stops.test(one) != stops.test(other)
+                // Under a fault, how long a command takes to stop depends on its reason.
+                || (command.fault() != Fault.NONE && stops.test(one))
+                || (command.verb().places() && !repeats(one, step, last).equals(repeats(other, step, last)))
+                || (overlaps && isExcepted(one, other, last));
     }
 
-    private static boolean stopped(Played played) {
-        return played.answer().verdict() == Answer.Verdict.NOTHING_SENT && !played.sent();
-    }
-
-    /** For each new bid of a step and each row before it, whether they have the same amount. */
-    private static List<Boolean> repeats(List<Played> history, int step) {
-        List<Row> earlier = history.subList(0, step).stream()
-                .flatMap(played ->
-                        played.step() instanceof Step.Command command ? command.rows().stream() : Stream.empty())
+    /** For each row of a step and each row up to the last step, whether they have the same amount. */
+    private static List<Boolean> repeats(List<Played> run, int step, int last) {
+        List<Row> all = run.subList(0, last + 1).stream().flatMap(Twin::rows).toList();
+        return rows(run.get(step))
+                .flatMap(row -> all.stream()
+                        .map(it -> it.lot().equals(row.lot()) && it.ask().equals(row.ask())))
                 .toList();
-        return history.get(step).step() instanceof Step.Command command
-                        && command.verb().places()
-                ? command.rows().stream()
-                        .flatMap(row -> earlier.stream()
-                                .map(it ->
-                                        it.lot().equals(row.lot()) && it.ask().equals(row.ask())))
-                        .toList()
-                : List.of();
+    }
+
+    private static Stream<Row> rows(Played played) {
+        return played.step() instanceof Step.Command command ? command.rows().stream() : Stream.empty();
     }
 }

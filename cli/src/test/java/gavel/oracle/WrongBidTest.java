@@ -284,4 +284,43 @@ class WrongBidTest {
                 .isEqualTo(
                         list.standing().orElseThrow().stream().map(Shown::slot).toList());
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "the withdrawal lapses, since its bid had ended once before",
+            withExceptions = AssertionError.class)
+    void aWithdrawalFromAnOutageEndsAnEarlierStoredBidWithItsReference() {
+        check("""
+                main> place north 40 a
+                other> withdraw north
+                other java outage> place north 90 a
+                main outage> withdraw north a
+                main> list
+                other> list
+                main> resend
+                main> list
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the command looks for a bid that its outcome lacks", withExceptions = AssertionError.class)
+    void aBidThatAnEmptyBookOvertakesEndsWithAnAnswer() {
+        check("""
+                other stalled> place north 30
+                main> set
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it finds nothing waiting in the old listing, and has no doubt",
+            withExceptions = AssertionError.class)
+    void placingAgainInAListingThatWasCancelledUnheardIsNotConfirmed() {
+        check("""
+                main java> place north 50
+                postpone
+                main java asleep> again
+                other> list
+                """);
+    }
 }

@@ -26,9 +26,13 @@ record Change(Given given, Row row) {
         }
         // A lot names the bid that the folder has there.
         Stream<Bid> standing = fitting.stream().filter(bid -> !row.namesOnlyLot() || given.mayKnow(bid));
-        Stream<Bid> ended =
-                lot.ended().stream().filter(bid -> fits(bid) && (row.slotOf().isPresent() || given.mayKnow(bid)));
-        return Stream.of(lapsed, standing.map(bid -> change(lot, bid)), ended.flatMap(bid -> changeEnded(lot, bid)))
+        List<Bid> ended = lot.ended().stream()
+                .filter(bid -> fits(bid) && (row.slotOf().isPresent() || given.mayKnow(bid)))
+                .toList();
+        return Stream.of(
+                        lapsed.filter(_ -> ended.isEmpty() || !fitting.isEmpty()),
+                        standing.map(bid -> change(lot, bid)),
+                        ended.stream().flatMap(bid -> changeEnded(lot, bid)))
                 .flatMap(Function.identity());
     }
 

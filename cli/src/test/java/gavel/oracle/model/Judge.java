@@ -72,7 +72,9 @@ public final class Judge {
                     && played.answer().verdict() != Verdict.UNCONFIRMED
                     && !(terms.isCancelled() && command.verb().changes());
             if (command.verb().instructs()) {
-                instructors.add(command.machine());
+                // A program that seals for itself has no folder, and so is another machine to both.
+                instructors.addAll(
+                        command.via() == Step.Via.SEALER ? List.of(Step.Machine.values()) : List.of(command.machine()));
             }
             follow(
                     number,

@@ -64,10 +64,11 @@ record Manual(Given given, String lotName) {
         return lots;
     }
 
-    /** A book's row is a new bid, or the old one with its words or its number. A lot's only row may also be its only bid. */
+    /** A book's row is a new bid, or the old one with its words, reference or number. A lot's only row may also be its only bid. */
     private Stream<Bid> bidsOf(Row row, Lot before) {
         boolean oneForOne = rows().size() == 1 && before.bids().size() == 1;
         List<Bid> earlier = before.such(bid -> bid.hasWordsOf(row)
+                || (!row.reference().isEmpty() && bid.reference().equals(row.reference()))
                 || (row.reference().isEmpty() && row.line() > 0 && bid.line() == row.line())
                 || (row.reference().isEmpty()
                         && row.line() == 0

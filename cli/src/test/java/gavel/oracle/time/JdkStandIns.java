@@ -4,7 +4,6 @@ import static gavel.oracle.time.Simulation.current;
 
 import java.io.FileDescriptor;
 import java.nio.channels.FileChannel;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,11 +106,15 @@ public final class JdkStandIns {
         return pool;
     }
 
+    /** It has no state of its own, since a static one would carry that from one simulation into the next. */
     @Replaces(SecureRandom.class)
-    public static SecureRandom constructed(SecureRandom real) throws NoSuchAlgorithmException {
-        SecureRandom seeded = SecureRandom.getInstance("SHA1PRNG");
-        seeded.setSeed(current().simulation().random.nextLong());
-        return seeded;
+    public static SecureRandom constructed(SecureRandom real) {
+        return new SecureRandom() {
+            @Override
+            public void nextBytes(byte[] bytes) {
+                current().simulation().random.nextBytes(bytes);
+            }
+        };
     }
 
     @Replaces(IntStream.class)
