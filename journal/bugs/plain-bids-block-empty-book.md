@@ -8,4 +8,8 @@ Its message said that an empty book still withdraws every bid. 4.0.0 sets that b
 **Cause.** No sweep ends a plain bid, so a book has a withdrawal for each. Since [an earlier fix](load-stopped-book-uses-withdrawal-room.md) those take room as guards do,
 of which an account with no room gets 16 at each validator.
 
-**Test.** `PlainBidsWayOutTest`, which is expected to fail. It is not fixed.
+**Fix.** A member that withdraws a bid on a line with no number has the room for withdrawals again. Today's books have such members only for plain bids.
+
+**Cost.** A stopped book of such an account can use that room up, as on 4.0.0.
+
+**Test.** `PlainBidsWayOutTest`.

@@ -78,7 +78,7 @@ public final class Allotment {
     Optional<Reason> admit(Suspects.Source source, Entries entry, Digest slot, int index) {
         int account = source.account();
         Book.Effect effect = book.get().effect(slot, entry, 0);
-        Room.Need need = need(account, entry, effect, index);
+        Room.Need need = need(account, entry, slot, effect, index);
         Room.Supply supply = supply(index);
         Optional<Reason> refusal = objection(account, effect, need, supply);
         if (refusal.isEmpty()) {
@@ -98,7 +98,7 @@ public final class Allotment {
     /** What {@link #admit} would have against the entry now. It counts nothing. */
     Optional<Reason> objection(int account, Entries entry, Digest slot) {
         Book.Effect effect = book.get().effect(slot, entry, 0);
-        return objection(account, effect, need(account, entry, effect, 0), supply(0));
+        return objection(account, effect, need(account, entry, slot, effect, 0), supply(0));
     }
 
     /**
@@ -122,7 +122,7 @@ public final class Allotment {
         if (account >= 0 && !stopped) {
             // A withdrawal that is filed before its bid passes for a guard, and so uses up nothing that is kept.
             Book.Kind kind = batch.isWithdrawal(index)
-                    ? kindForRoom(book.get().effect(slot, batch, index).kind(), batch.isMember(index))
+                    ? kindForRoom(book.get().effect(slot, batch, index).kind(), batch, index, slot)
                     : Book.Kind.BID;
             int forAccount = kind == Book.Kind.WITHDRAWAL ? Integer.MAX_VALUE : keptFor(account, key, kind);
             lease.take(new Room.Need(key, kind, forAccount, backed(account), index == 0, false), supply(0));
@@ -133,7 +133,9 @@ public final class Allotment {
         if (!effect.isCopy() && hasUsedAllowance(account, need.key(), effect.kind())) {
             return Optional.of(Reason.TOO_MANY_BIDS);
         }
-        if ((effect.kind() == Book.Kind.BID || effect.kind() == Book.Kind.CHANGE) && heap.isFull()) {
+        if ((effect.kind() == Book.Kind.BID || effect.kind() == Book.Kind.CHANGE)
+                && heap.isFull()
+                && !lease.isForAllowance(need, supply)) {
             return Optional.of(Reason.NO_ROOM);
         }
         if (!lease.fits(need, supply)) {
@@ -155,18 +157,25 @@ public final class Allotment {
         };
     }
 
-    private Room.Need need(int account, Entries entry, Book.Effect effect, int index) {
+    private Room.Need need(int account, Entries entry, Digest slot, Book.Effect effect, int index) {
         VerifyingKey key = entry.key(0);
-        Book.Kind kind = kindForRoom(effect.kind(), entry.isMember(0));
+        Book.Kind kind = kindForRoom(effect.kind(), entry, 0, slot);
         boolean ofAnEmptyBook = entry.isCommit(0)
                 ? entry.commit(0).count() == 1 && entry.scope(0).equals(Scope.SWEEP)
                 : kind == Book.Kind.GUARD && entry.isMember(0) && entry.memberIndex(0) == 0;
         return new Room.Need(key, kind, keptFor(account, key, kind), backed(account), index == 0, ofAnEmptyBook);
     }
 
-    /** A member takes nothing back unless its commit comes, so the room for withdrawals is not for it. */
-    private static Book.Kind kindForRoom(Book.Kind kind, boolean isMember) {
-        return isMember && kind == Book.Kind.WITHDRAWAL ? Book.Kind.GUARD : kind;
+    /**
+     * A member takes nothing back unless its commit comes, so the room for withdrawals is not for it. But nothing else in a book
+     * ends a plain bid, whose line has no number.
+     */
+    private static Book.Kind kindForRoom(Book.Kind kind, Entries entries, int index, Digest slot) {
+        return kind == Book.Kind.WITHDRAWAL
+                        && entries.isMember(index)
+                        && entries.line(index, slot).number().isPresent()
+                ? Book.Kind.GUARD
+                : kind;
     }
 
     private int keptFor(int account, VerifyingKey key, Book.Kind kind) {

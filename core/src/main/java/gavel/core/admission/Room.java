@@ -156,6 +156,10 @@ public final class Room {
             return placeFor(need, supply) != Place.COMMON || hasCommonRoom(need, supply);
         }
 
+        boolean isForAllowance(Need need, Supply supply) {
+            return placeFor(need, supply) == Place.FOR_BIDS;
+        }
+
         /** It takes the room whether or not the entry {@link #fits}, since an earlier boot's entries have it already. */
         void take(Need need, Supply supply) {
             keysInLeases += here.byKey.containsKey(need.key()) ? 0 : 1;

@@ -13,12 +13,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No sweep ends a plain bid, so an empty book has a withdrawal for each. */
 class PlainBidsWayOutTest {
     @Test
-    @ExpectedToFail(value = "a book's withdrawals get only the room of guards", withExceptions = AssertionError.class)
     void withNoRoomLeftAValidatorTakesItsPartOfAnEmptyBookThatEndsPlainBids() {
         Bench bench = ChangesTest.small();
         Entries bids = Batches.bids(ACCOUNT, 300);

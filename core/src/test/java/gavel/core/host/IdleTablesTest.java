@@ -10,7 +10,7 @@ import gavel.wire.Digest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A full heap refuses every bid, so it must not be full while the lanes keep room for allowances. */
+/** A full heap refuses bids, so it must not be full while the lanes have room. */
 class IdleTablesTest {
     /** 400 bytes, which is about what all the tables take for an entry. */
     private static final int WORDS_PER_ENTRY = 50;
