@@ -72,6 +72,11 @@ above B's. In the first world the earlier start then wins. There the commands ov
 
 The same two worlds show why a command with slow answers must sometimes refuse, though the other machine's word was in truth the earlier.
 
+## A second reading
+
+Another model read this page, though not the code. It found the argument about overlaps sound, and had the promise name both commands whose date can lie outside them: a killed one, and a saved TypeScript entry.
+Its 2,147 generated histories had no wrong payment, and two faults that are mended. A folder's own commit had no origin, so slow answers could refuse its next book. And the entry that keeps a withdrawal's doubt was conditional, so it lapsed, and the list's note with it.
+
 ## What lost
 
 | option | why not |

@@ -30,7 +30,9 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a date is as early as its answer is late", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "it is refused, since slow answers look like slow questions",
+            withExceptions = AssertionError.class)
     void slowAnswersDoNotPutAChangeBeforeAnEarlierOne() {
         check("""
                 other> place north 90
@@ -48,6 +50,44 @@ class OrderOfInstructionsTest {
                 main outage> replace north 20
                 main> resend
                 main> list
+                """);
+    }
+
+    @Test
+    void oneMachineOrdersItsOwnBooksHoweverSlowTheAnswers() {
+        check("""
+                main> set north 30
+                main slow_answers> set
+                main> set north 40
+                main slow_answers> set
+                stands nothing
+                """);
+    }
+
+    @Test
+    void everyListSaysThatAWithdrawalCouldNotBeOrdered() {
+        check("""
+                main> set north 50 a
+                slew
+                other> set north 30 a
+                main java outage> withdraw north a
+                set_clock
+                main> list
+                main> list
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it is told that a later instruction has taken its place",
+            withExceptions = AssertionError.class)
+    void aWithdrawalWithALateReadEndsABidThatAnEarlierBookBroughtBack() {
+        check("""
+                main> place north 40 a
+                main> set
+                other> set north 40 a
+                main slow_questions> withdraw north a
+                stands nothing
                 """);
     }
 }

@@ -206,16 +206,16 @@ final class Dating {
         if (unread.twins() > 0 && doubles(word, unread.twins())) {
             return Optional.of(Draft.withdrawal(word.id, next, word.mark, word.reference, origin.dated(), Scope.LINE));
         }
+        Scope scope = word.sweeps() ? Scope.SWEEP : Scope.LINE;
         if (when.filter(it -> rises(word, it)).isPresent()) {
             Revision date = Planner.above(
                     Stream.concat(view.line(word.id).above(word), Stream.of(word)),
                     when.get().revision());
-            return Optional.of(again(
-                    word, date, origin(word, when.get(), unread.reach()), word.sweeps() ? Scope.SWEEP : Scope.LINE));
+            return Optional.of(again(word, date, origin(word, when.get(), unread.reach()), scope));
         }
         if (when.filter(it -> isStuck(word, it, next)).isPresent()) {
             // It overrides nothing more. The folder keeps the doubt with it, and lists then ask the trader.
-            return Optional.of(again(word, next, origin.undated(Unread.REFUTED, unread.reach()), word.scope()));
+            return Optional.of(again(word, next, origin.undated(Unread.REFUTED, unread.reach()), scope));
         }
         return Optional.of(again(word, next, origin.undated(unread.dateNs(), unread.reach()), word.scope()))
                 .filter(_ -> word.isHeldBack() && !unread.hasEstimate());

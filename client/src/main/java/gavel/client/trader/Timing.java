@@ -6,7 +6,9 @@ import gavel.protocol.bid.Revision;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,7 @@ final class Timing {
     private final boolean read;
     private final boolean timed;
     private final List<TimeBounds> since;
+    private final Map<Word, Origin> books = new ConcurrentHashMap<>();
 
     /** The request began no earlier. With no reading since, that takes the stopwatch on trust. */
     private final long earliestNs;
@@ -109,7 +112,7 @@ final class Timing {
     }
 
     Order orderOf(Word word) {
-        Moment other = word.origin().given();
+        Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
         // The wall clock may have been set on one side of the word, and the other then shows that the stopwatch is this
         // one.
         if (given.until(other).isPositive() && (given.runsTo(other) || other.runsTo(now))) {
@@ -134,6 +137,14 @@ final class Timing {
             return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
         }
         return since.stream().min(Comparator.comparing(TimeBounds::width)).flatMap(it -> Hindsight.of(origin, it));
+    }
+
+    /** A folder keeps no origin for a commit, but does for its members. */
+    private static Origin originOfBook(Word commit) {
+        return commit.listing.sets().membersOf(commit.slot).stream()
+                .findFirst()
+                .orElse(commit)
+                .origin();
     }
 
     private long leastNs(TimeBounds reading) {
