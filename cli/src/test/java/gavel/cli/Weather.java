@@ -35,7 +35,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Faults between a test's traders and its validators, and the validators' clocks. None makes a test wait. */
+/** Faults between a test's traders and its validators, and the validators' clocks. Only a lost read makes a test wait. */
 final class Weather implements SocketWatcher {
     enum Fault {
         /** Entries stay on their way until the test delivers them. The sender gives up at once, as it would in the end. */
@@ -48,6 +48,8 @@ final class Weather implements SocketWatcher {
         HALF_READ,
         /** The same, but then all do. */
         LATE_READ,
+        /** A read of the account's entries is lost on its way, so its sender waits. */
+        LOST_READ,
         /** They answer nothing, and entries are held. */
         OUTAGE,
         /** They refuse entries as too late, as a shard does that has its cut while another shard holds up the close. */
@@ -112,6 +114,9 @@ final class Weather implements SocketWatcher {
             }
         }
         Matcher read = READ.matcher(address);
+        if (read.matches() && faults.contains(Fault.LOST_READ)) {
+            return false;
+        }
         boolean early = faults.contains(Fault.LIAR_AHEAD);
         if (validator == LIAR && read.matches() && (early || faults.contains(Fault.LIAR_BEHIND))) {
             lie(Digest.fromHex(read.group(1)), now().plus(Duration.ofDays(early ? 365 : -365)), request);

@@ -1,0 +1,47 @@
+package gavel.client.trader;
+
+import static gavel.client.trader.PaperAuction.money;
+import static gavel.client.trader.PaperAuction.place;
+import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.wish;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.PaperAuction.Machine;
+import gavel.client.trader.PaperAuction.Way;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An instruction ends no bid that the trader still wants. */
+class MisreadIntentTest {
+    private final PaperAuction auction = new PaperAuction();
+    private final Machine main = auction.machine();
+
+    @Test
+    @ExpectedToFail(
+            value = "a corrected wall clock agrees with the count forward",
+            withExceptions = AssertionError.class)
+    void aClockThatIsPutRightLiftsAStoredWordOverNoLaterOne() {
+        main.send(place("north", 100));
+        auction.pass(Duration.ofMinutes(2));
+        main.gained = Duration.ofSeconds(10);
+        main.send(Way.OUTAGE, replace("north", 190));
+        auction.machine().send(replace("north", 50));
+        main.aheadNs = -main.gained.toNanos();
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a row fits any amount that its line has had", withExceptions = AssertionError.class)
+    void aWithdrawalRowOfADroppedStepLeavesTheOtherStep() {
+        main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
+        main.send(new Request.Book(List.of(wish("north", 20, ""))));
+        Optional<Ask> dropped = Optional.of(new Ask(money(30), Optional.empty()));
+        BidName row = new BidName("", "north", "", "", Optional.of(2L), dropped, false);
+        assertThat(main.plan(new Request.Withdraw(List.of(row)), Consent.NONE).drafts())
+                .isEmpty();
+    }
+}
