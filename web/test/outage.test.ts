@@ -64,7 +64,9 @@ before(async () => {
   ]);
   newcomer = await market.desk("newcomer");
   const { origin, hash } = new URL(newcomer);
-  assert.ok((await fetch(`${origin}/api/overview`, { headers: { authorization: `Bearer ${hash.slice(1)}` } })).ok);
+  // An overview would read the lots too, for the exposure. The search for an unknown auction reads only the list.
+  const headers = { authorization: `Bearer ${hash.slice(1)}` };
+  assert.equal((await fetch(`${origin}/api/auctions/${"0".repeat(64)}/listing`, { headers })).status, 400);
   // The outage is to begin before this desk has heard of the other bid.
   await standby.route(/\/(pulse|bids)$/, (route) => route.abort());
   await type(standby, "lot-b", "1500");
