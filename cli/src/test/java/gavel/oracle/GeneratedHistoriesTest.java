@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded histories of each kind. Each failure that a longer search finds has a transcript of its own. */
 class GeneratedHistoriesTest {
@@ -18,6 +19,7 @@ class GeneratedHistoriesTest {
     @ValueSource(
             strings = {
                 "references several books two_machines backups postponements dropped_lots bars lost_receipts",
+                "all",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
             })
     void theTraderPaysWhatItMeant(String features) {
@@ -31,8 +33,9 @@ class GeneratedHistoriesTest {
     }
 
     @Test
-    void theTraderPaysWhatItMeantWhateverHappens() {
-        check(Oracle.MONEY, "all");
+    @ExpectedToFail(value = "see WrongBidTest", withExceptions = AssertionError.class)
+    void theTraderPaysWhatItMeantWhenEntriesAndReadsComeLate() {
+        check(Oracle.MONEY, "references several books two_machines outages failed_reads late_entries stalls");
     }
 
     @Test

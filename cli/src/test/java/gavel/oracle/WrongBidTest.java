@@ -323,4 +323,16 @@ class WrongBidTest {
                 other> list
                 """);
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "the tally does not know that two lines have one reference",
+            withExceptions = AssertionError.class)
+    void aLateBookDoesNotDoubleAReferenceThatWasPlacedAfterIt() {
+        check("""
+                main held_commit> set north 40 #1, north 90 a #2
+                other> place north 20 a
+                arrive
+                """);
+    }
 }
