@@ -13,6 +13,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.market.Product;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -27,6 +28,7 @@ import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +41,7 @@ import java.util.stream.Stream;
 
 /** A small auction on a running cluster, told as it happens. */
 public final class Demo {
-    private static final Duration BIDDING = Duration.ofSeconds(12);
+    private static final Duration SHORTEST_BIDDING = Duration.ofSeconds(12);
     private static final Duration ANSWER_WITHIN = Duration.ofSeconds(60);
     private static final Money DEPOSIT = new Money(500_000);
     private static final List<LotRow> LOTS = List.of(
@@ -82,21 +84,13 @@ public final class Demo {
     public List<LotResult> run() {
         Traders traders = new Traders(cluster, Digest.fromBytes(exchange.seed()), ACCOUNTS);
         observer.enrol(exchange, ACCOUNTS, traders);
-        Listing listing = new Listing(
-                "demo-" + Instant.now().getEpochSecond(),
-                Times.nowNs() + BIDDING.toNanos(),
-                LOTS.stream()
-                        .map(lot -> new Listing.Lot(
-                                lot.name(),
-                                Optional.ofNullable(DIVISIBLE.get(lot.name())),
-                                Optional.empty(),
-                                Money.ZERO,
-                                Money.MAX))
-                        .toList());
+        Duration bidding =
+                Collections.max(List.of(SHORTEST_BIDDING, trial(traders).multipliedBy(2)));
+        Listing listing = listing("demo", bidding);
         Digest auction = listing.id(cluster);
         observer.list(exchange, listing, LOTS);
         say.accept("%nThe exchange listed %d lots with sealed reserves. Bidding closes in %d s."
-                .formatted(LOTS.size(), BIDDING.toSeconds()));
+                .formatted(LOTS.size(), bidding.toSeconds()));
         for (Bid bid : BIDS) {
             say.accept("  %-5s bids %7s on %-6s %-9s  %s"
                     .formatted(
@@ -113,6 +107,33 @@ public final class Demo {
         }
         say.accept("%nA bid sent after the close is %s.".formatted(place(listing, traders, BIDS.getFirst())));
         return result.result().lots();
+    }
+
+    /** How long this machine takes to list the lots and take the bids. All the validators share its cores. */
+    private Duration trial(Traders traders) {
+        say.accept("Timing a trial auction, to see how long this machine needs for the bids...");
+        long startNs = System.nanoTime();
+        Listing trial = listing("trial", Duration.ofHours(1));
+        observer.list(exchange, trial, LOTS);
+        BIDS.forEach(bid -> place(trial, traders, bid));
+        await(observer.client()
+                .exchange(exchange)
+                .order(new Instruction.Cancel(trial.id(cluster), "It was only timed")));
+        return Duration.ofNanos(System.nanoTime() - startNs);
+    }
+
+    private static Listing listing(String kind, Duration bidding) {
+        return new Listing(
+                kind + "-" + Instant.now().getEpochSecond(),
+                Times.nowNs() + bidding.toNanos(),
+                LOTS.stream()
+                        .map(lot -> new Listing.Lot(
+                                lot.name(),
+                                Optional.ofNullable(DIVISIBLE.get(lot.name())),
+                                Optional.empty(),
+                                Money.ZERO,
+                                Money.MAX))
+                        .toList());
     }
 
     private String place(Listing listing, Traders traders, Bid bid) {
