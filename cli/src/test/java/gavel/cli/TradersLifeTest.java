@@ -24,4 +24,12 @@ class TradersLifeTest {
             new Life(venue, seed).live(STEPS);
         }
     }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void whatStandsIsAlwaysOneWholeBook(long seed, @TempDir Path folder) throws Exception {
+        try (Venue venue = new Venue(folder)) {
+            new BookLife(venue, seed).live(STEPS / 2);
+        }
+    }
 }
