@@ -11,4 +11,5 @@ Another machine's unfinished book stays a note, which Python now gives too: a do
 
 **Cost.** After a book is killed half way, `bid list` in that folder exits with 3 until a book is set.
 
-**Test.** `RunningProgramTest.itsListIsInDoubtWhileABookOfItsOwnMayYetCount`.
+**Test.** `RunningProgramTest.itsListIsInDoubtWhileABookOfItsOwnMayYetCount`. In the history of a commit that only a liar shows, the sender's own list may now exit with 3.
+It does so unless the liar is among the first to answer, and then it shows the book's rows as unconfirmed. That step takes either code, and still forbids "withdrawn".

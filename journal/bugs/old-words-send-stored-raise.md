@@ -11,4 +11,4 @@ the stored change may be a withdrawal, and the command a script's repeat. A file
 
 **Cost.** One more command for that trader.
 
-**Test.** `FalseAnswersTest.theStandingBidsOwnWordsDoNotSendAStoredRaise`.
+**Test.** `FalseAnswersTest.theStandingBidsOwnWordsDoNotSendAStoredRaise`. A history in `outages.txt` had pinned the sending with exit code 2, and now does that step with a file.

@@ -34,8 +34,8 @@ record History(String title, List<String> steps) {
     private static final int FUNDS = 10_000;
 
     private static final Pattern ONLY = Pattern.compile("\\(([a-z ]+)\\) (.*)");
-    private static final Pattern COMMAND =
-            Pattern.compile("(?<who>\\w+)(?:, (?<faults>[a-z_ ]+))?> (?<words>.*?)(?: +=> (?<exit>\\d)(?<says>.*))?");
+    private static final Pattern COMMAND = Pattern.compile(
+            "(?<who>\\w+)(?:, (?<faults>[a-z_ ]+))?> (?<words>.*?)(?: +=> (?<exit>\\d(?:\\|\\d)?)(?<says>.*))?");
     private static final Pattern WORD = Pattern.compile("\\[([^]]*)]|\\S+");
     private static final Pattern SAID = Pattern.compile("(not )?\"([^\"]*)\"");
 
@@ -198,7 +198,7 @@ record History(String title, List<String> steps) {
                     .results()
                     .forEach(slot -> values.put("{slot}", slot.group(1)));
             boolean plain = step.group("exit") == null;
-            assertThat(ran.exit()).as(player::story).isEqualTo(plain ? 0 : Integer.parseInt(step.group("exit")));
+            assertThat(String.valueOf(ran.exit())).as(player::story).matches(plain ? "0" : step.group("exit"));
             SAID.matcher(plain ? "" : filledIn(step.group("says")))
                     .results()
                     .forEach(said -> assertThat((ran.out() + ran.err()).contains(said.group(2)))
