@@ -34,8 +34,8 @@ record History(String title, List<String> steps) {
     private static final int FUNDS = 10_000;
 
     private static final Pattern ONLY = Pattern.compile("\\(([a-z ]+)\\) (.*)");
-    private static final Pattern COMMAND = Pattern.compile(
-            "(?<who>\\w+)(?:, (?<faults>[a-z_ ]+))?> (?<words>.*?)(?: +=> (?<exit>\\d(?:\\|\\d)?)(?<says>.*))?");
+    private static final Pattern COMMAND =
+            Pattern.compile("(?<who>\\w+)(?:, (?<faults>[a-z_ ]+))?> (?<words>.*?)(?: +=> (?<answers>\\d.*))?");
     private static final Pattern WORD = Pattern.compile("\\[([^]]*)]|\\S+");
     private static final Pattern SAID = Pattern.compile("(not )?\"([^\"]*)\"");
 
@@ -197,9 +197,11 @@ record History(String title, List<String> steps) {
                     .matcher(ran.out())
                     .results()
                     .forEach(slot -> values.put("{slot}", slot.group(1)));
-            boolean plain = step.group("exit") == null;
-            assertThat(String.valueOf(ran.exit())).as(player::story).matches(plain ? "0" : step.group("exit"));
-            SAID.matcher(plain ? "" : filledIn(step.group("says")))
+            String answers = step.group("answers") == null ? "0" : step.group("answers");
+            Map<Integer, String> byExit = Stream.of(answers.split(" \\| "))
+                    .collect(Collectors.toMap(answer -> answer.charAt(0) - '0', answer -> answer.substring(1)));
+            assertThat(byExit).as(player::story).containsKey(ran.exit());
+            SAID.matcher(filledIn(byExit.getOrDefault(ran.exit(), "")))
                     .results()
                     .forEach(said -> assertThat((ran.out() + ran.err()).contains(said.group(2)))
                             .as(() -> player.story() + "It should say " + said.group())
