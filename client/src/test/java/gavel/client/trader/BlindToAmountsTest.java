@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What validators are sent does not change with the amounts, and a write-only amount stays so. */
 class BlindToAmountsTest {
@@ -173,5 +174,19 @@ class BlindToAmountsTest {
                                 word.deposit,
                                 word.precedence.revision()))
                 .toList();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "unnamed steps fill the first lines, and a step that moves to another line loses its rank in a tie",
+            withExceptions = AssertionError.class)
+    void aDroppedStepCostsTheOthersNoRank() {
+        for (long kept : List.of(40L, 30L)) {
+            Machine desk = new PaperAuction().machine();
+            desk.send(book(40, 30));
+            assertThat(desk.plan(book(kept), Consent.NONE).steps())
+                    .extracting(Step::action)
+                    .contains(Action.KEEP);
+        }
     }
 }

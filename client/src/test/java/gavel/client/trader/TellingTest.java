@@ -73,4 +73,18 @@ class TellingTest {
         other.send(replace("a", 70));
         assertThat(main.bids().getFirst().remark()).isEmpty();
     }
+
+    @Test
+    void anUndatedWithdrawalOfALotEndsAnUnseenBidOnAFurtherLineAndHasANote() {
+        main.list();
+        auction.pass(Duration.ofMinutes(1));
+        other.send(place(wish("north", 190, "").onLine("2")));
+        auction.pass(Duration.ofMinutes(1));
+        main.restarted = true;
+        main.send(Way.OUTAGE, withdraw("north"));
+        auction.pass(Duration.ofMinutes(1));
+        main.resend();
+        assertThat(auction.standing()).isEmpty();
+        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give it again");
+    }
 }
