@@ -11,3 +11,5 @@
 **Cost.** Each copy has its original read back once.
 
 **Test.** `BlindToAmountsTest.aWriteOnlyBidStaysSoWhenAnOrdinaryProcessPlacesItAgain` and `aWriteOnlyChangeStaysSoWhenAnOrdinaryProcessDatesIt`.
+
+**The script.** It passes only as adapted: a read without a quorum now throws, so its program has to accept the doubt with `despite`.

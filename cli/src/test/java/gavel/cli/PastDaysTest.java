@@ -7,7 +7,9 @@ import gavel.client.trader.AccountFolder;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
+import gavel.protocol.Money;
 import gavel.wire.Digest;
+import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastDaysTest {
     @Test
@@ -22,24 +25,60 @@ class PastDaysTest {
             throws Exception {
         try (Venue venue = new Venue(folder);
                 Client client = venue.newClient()) {
-            Player player = new Player(
-                    venue, "hydro", 500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+            Player player = hydro(venue);
             player.run(player.home, "bid place north 50");
             player.closeAll();
             Trader trader = new Trader(client, AccountFolder.open(player.home));
-            // A listed bid has its word's own slot, which lives as long as the word.
-            WeakReference<Digest> slot = new WeakReference<>(trader.bids(player.auction())
-                    .refresh(Progress.NONE)
-                    .getFirst()
-                    .slot());
+            assertLeavesMemory(firstSlot(trader, player), trader);
+            assertThat(trader.bids(player.auction()).stored())
+                    .extracting(OwnBid::state)
+                    .containsExactly(OwnBid.State.REVEALED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a running program keeps every earlier book of an open auction in memory",
+            withExceptions = AssertionError.class)
+    void aTraderThatKeepsRunningLetsAnEarlierBookOfTheOpenDayLeaveMemory(@TempDir Path folder) throws Exception {
+        try (Venue venue = new Venue(folder);
+                Client client = venue.newClient()) {
+            Player player = hydro(venue);
+            player.run(player.home, "bid set " + venue.file("lot,amount\nnorth,50"));
+            Trader trader = new Trader(client, AccountFolder.open(player.home));
+            WeakReference<Digest> slot = firstSlot(trader, player);
+            for (int euros = 51; euros <= 53; euros++) {
+                player.run(player.home, "bid set " + venue.file("lot,amount\nnorth," + euros));
+            }
+            assertThat(trader.bids(player.auction())
+                            .refresh(Progress.NONE)
+                            .getFirst()
+                            .amount())
+                    .contains(new Money(5_300));
+            assertLeavesMemory(slot, trader);
+        }
+    }
+
+    private static Player hydro(Venue venue) {
+        return new Player(
+                venue, "hydro", 500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    /** A listed bid has its word's own slot, which lives as long as the word. */
+    private static WeakReference<Digest> firstSlot(Trader trader, Player player) {
+        return new WeakReference<>(
+                trader.bids(player.auction()).refresh(Progress.NONE).getFirst().slot());
+    }
+
+    private static void assertLeavesMemory(WeakReference<Digest> slot, Trader trader) {
+        try {
             for (int round = 0; round < 20 && !slot.refersTo(null); round++) {
                 trader.auctions();
                 System.gc();
             }
             assertThat(slot.get()).isNull();
-            assertThat(trader.bids(player.auction()).stored())
-                    .extracting(OwnBid::state)
-                    .containsExactly(OwnBid.State.REVEALED);
+        } finally {
+            Reference.reachabilityFence(trader);
         }
     }
 }
