@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from gavel_desk import Declined, Desk
+from gavel_desk import Declined, Desk, Unconfirmed
 
 EARLIER = [{"lot": "cable", "amount": "190.00"}]
 LATER = [{"lot": "cable", "amount": 50}]
@@ -34,6 +34,17 @@ def stopped(process):
         process.send_signal(signal.SIGCONT)
 
 
+def book_once_set(auction):
+    """A desk rightly doubts the book until it has dealt with a call that sets one."""
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return auction.book()
+        except Unconfirmed as doubt:
+            if str(doubt) != "a book is being set" or time.monotonic() > deadline:
+                raise
+
+
 def test_a_call_whose_caller_has_hung_up_is_dropped(market, desk, standby):
     process, address = standby
     name = market.list("hung-up")
@@ -46,7 +57,11 @@ def test_a_call_whose_caller_has_hung_up_is_dropped(market, desk, standby):
             auction.set_book(LATER)
         # Nobody is told when the old call is over. It takes fewer reads than these.
         for _ in range(20):
-            assert [bid.amount for bid in stalled.book()] == [50]
+            seen = stalled.statement()
+            assert [(bid.amount, bid.state) for bid in seen.bids] == [(50, "acknowledged")]
+            assert seen.doubt in (None, "a book is being set")
+            assert not seen.alerts
+        assert [bid.amount for bid in book_once_set(stalled)] == [50]
 
 
 def test_a_book_that_still_waits_overrides_no_later_one(market, desk, standby):
