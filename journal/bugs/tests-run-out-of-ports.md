@@ -1,0 +1,11 @@
+# The tests ran out of ports
+
+**Found by** a full run of the tests.
+
+**How it showed.** Near the end of the commands' tests, `WithdrawLotsTest` could not start its cluster: "no ports are free".
+
+**Cause.** Each local cluster claims a block of 64 ports until its JVM ends, though most use eight. There were 281 blocks, and the tests had come to start about as many clusters.
+
+**Fix.** A block has 17 ports, which makes 1,058 blocks. Blocks are still never given back.
+
+**Test.** None of its own: the full suite shows it.
