@@ -19,8 +19,8 @@ public final class Addresses {
     // Below the ports that systems give to outgoing connections, or one of those could take a killed validator's.
     private static final int LOWEST_PORT = 10_000;
     private static final int HIGHEST_PORT = 28_000;
-    // A guard and the ports of eight processes. Each cluster keeps its blocks until the JVM ends, so they are small.
-    private static final int BLOCK = 17;
+    // Each cluster keeps its blocks until the JVM ends, so they are small.
+    private static final int BLOCK = 32;
     private static final List<ServerSocket> GUARDS = new CopyOnWriteArrayList<>();
 
     private Addresses() {}
