@@ -12,7 +12,7 @@ info:
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 
-    An instruction is dropped if its caller hangs up, or stops asking with its ticket, before the desk has read the validators.
+    An instruction is dropped if its caller hangs up before it has a ticket, and before the desk has read the validators.
 security: [{token: []}]
 paths:
   /api/proof:

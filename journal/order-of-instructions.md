@@ -34,21 +34,23 @@ far longer than the spread. Only an A that is killed, or is told not to wait, wi
 ## The desk
 
 A call ends when its caller gives up, which the desk may notice much later. So after its read, and before it stores anything, the desk checks that the caller is still there: its connection
-is open, or it asks again with its ticket. The date is no later than that check, so it lies inside the call. This needs nothing of the caller.
+is open, or it asks again with its ticket. The date is no later than that check, so it lies inside the call. This needs nothing of the caller. One that has a ticket and is silent counts as waiting for a second,
+and if the readings allow a later date than that, its instruction takes the earliest and is unconfirmed.
 
 The page and the Python package also say when they made the call. That only lowers the start's lower bound, and never the date. A wrong figure can therefore cause a refusal, and no wrong order.
 
 ## A command that gets no read
 
 It is sent, or stored, with the folder's last reading plus eight ninths of the stopwatch since, which has surely passed. It is unconfirmed. The folder also keeps the plain count.
-At the next read `Hindsight` counts back from the new reading, by the stopwatch and by the wall clock.
+At the next read `Hindsight` counts back from the new reading, by the stopwatch. The wall clock is no witness, since [its correction cancels its error](bugs/corrected-clock-displaces-confirmed.md).
+If it was set before the word, the word has no count forward at first, but gets one if the stopwatch has counted all the time between the two reads.
 
 | the counts from both sides | the word |
 | --- | --- |
 | lie within a second, the new reading's delay included | takes the latest of them, and can be confirmed |
 | agree, but the new reading was slow | takes the earliest, and waits for a quicker reading |
-| disagree, as after a slew or a pause | takes the earliest, and stays unconfirmed until the trader gives it again |
-| cannot be compared, since the machine had slept, restarted or been set | takes the earliest that the stopwatch allows, if that has run since and the wall clock is right. It stays unconfirmed |
+| disagree, as after a slew, a sleep or a pause | takes the earliest that any slew allows, and stays unconfirmed until the trader gives it again |
+| cannot be compared, since the machine had slept or restarted before it | takes the earliest that the stopwatch allows, if that has run since and the wall clock is right. It stays unconfirmed |
 
 A clock that strayed did so before the word or after it, so the true time lies between the two counts. If another machine's word lies there too, that one stands, and lists ask the trader to decide.
 The first row is inside the command because a command without a read waits 30 s for receipts. One that is killed, or told to wait less, counts as lasting a second.

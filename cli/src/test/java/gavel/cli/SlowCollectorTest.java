@@ -12,13 +12,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowCollectorTest {
     private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(10);
 
     @Test
-    @ExpectedToFail(value = "a caller that is silent for 5 s counts as gone", withExceptions = AssertionError.class)
     void theDeskCarriesOutAWithdrawalWhoseTicketIsCollectedLate(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Player player = new Player(

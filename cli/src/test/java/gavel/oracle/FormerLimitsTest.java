@@ -21,7 +21,6 @@ class FormerLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a machine whose clock was set cannot date it", withExceptions = AssertionError.class)
     void aChangeFromAnOutageAfterTheClockWasSetBeatsAnEarlierOne() {
         check("""
                 main> place north 30

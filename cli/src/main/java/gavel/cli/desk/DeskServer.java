@@ -97,7 +97,10 @@ final class DeskServer implements AutoCloseable {
             Future.fromCompletionStage(
                             collects ? tickets.soon(job) : job.answer,
                             http.vertx().getOrCreateContext())
-                    .onSuccess(answer -> answer.send(http));
+                    .onSuccess(answer -> {
+                        job.presence.isAnswered();
+                        answer.send(http);
+                    });
         });
     }
 

@@ -16,13 +16,11 @@ final class Presence {
     /** This machine's time when the call was made, in nanoseconds. */
     private static final String GIVEN = "gavel-given";
 
-    /** A tab that has just been hidden asks once a second. */
-    private static final Duration NEXT_QUESTION = Duration.ofSeconds(5);
-
     private final Moment came = Moment.now();
     private final RoutingContext http;
     private final Context loop;
-    private volatile CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
+    private volatile CompletableFuture<Caller.Presence> found = new CompletableFuture<>();
+    private volatile boolean hasTicket;
 
     /** Call it on the connection's thread. */
     Presence(RoutingContext http) {
@@ -36,25 +34,31 @@ final class Presence {
             throw new IllegalArgumentException("the header " + GIVEN + " must be the nanoseconds since 1970");
         }
         long heldUpNs = givenNs == null ? 0 : Math.max(0, came.wallNs() - Long.parseLong(givenNs));
-        return new Caller(came, Duration.ofNanos(heldUpNs), this::waits);
+        return new Caller(came, Duration.ofNanos(heldUpNs), this::find);
+    }
+
+    /** An answer, perhaps a ticket, is about to go. Call it on the connection's thread. */
+    void isAnswered() {
+        hasTicket = !http.response().closed();
     }
 
     /** The caller has come with its ticket. */
     void asks() {
-        askedAgain.complete(true);
+        found.complete(Caller.Presence.WAITS);
     }
 
-    /** One that has a ticket shows it by its next question. */
-    private boolean waits() {
-        CompletableFuture<Boolean> waits = new CompletableFuture<>();
-        askedAgain = waits;
+    /** One that has a ticket shows by its next question that it waits. */
+    private Caller.Presence find(Duration patience) {
+        CompletableFuture<Caller.Presence> presence = new CompletableFuture<>();
+        found = presence;
         // The timer lets the connection's thread first read what has come, which may be the hang-up.
         loop.runOnContext(_ -> loop.owner().setTimer(1, _ -> {
-            if (!http.response().ended()) {
-                waits.complete(!http.response().closed());
+            if (hasTicket) {
+                var _ = presence.completeOnTimeout(Caller.Presence.AWAY, patience.toMillis(), TimeUnit.MILLISECONDS);
+            } else {
+                presence.complete(http.response().closed() ? Caller.Presence.GONE : Caller.Presence.WAITS);
             }
         }));
-        return waits.completeOnTimeout(false, NEXT_QUESTION.toSeconds(), TimeUnit.SECONDS)
-                .join();
+        return presence.join();
     }
 }

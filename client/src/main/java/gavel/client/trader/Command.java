@@ -62,6 +62,9 @@ final class Command {
     /** Stands in once the caller has gone. Its words are then dated as any that were stored. */
     private final Caller nobody = Caller.direct(Moment.now());
 
+    /** Whether its latest plan had its date. */
+    private volatile boolean wasDated;
+
     Command(Caller caller, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
         this.progress = progress;
@@ -72,7 +75,7 @@ final class Command {
     Plan plan(OwnAuction addressed, Request request) {
         Read read = read(addressed, request, true);
         OwnAuction auction = read.auction();
-        Planner.Planned planned = auction.trader.stores.look(() -> plan(auction, request, read.soFar()));
+        Planner.Planned planned = auction.trader.stores.look(() -> plan(auction, request, read.soFar(), caller));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt(), planned.exposure());
     }
@@ -83,7 +86,6 @@ final class Command {
         if (request instanceof Request.Book && lacksTime(read.auction())) {
             askTheTime(read.auction());
         }
-        boolean lackedTime = lacksTime(read.auction());
 
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
@@ -101,7 +103,7 @@ final class Command {
             throw refusal(stored.planned(), reading);
         }
         try {
-            return sendStored(stored, request, read, lackedTime);
+            return sendStored(stored, request, read);
         } catch (BookNotSet e) {
             throw e;
         } catch (RuntimeException e) {
@@ -128,10 +130,10 @@ final class Command {
                         new Caveats(why, Optional.empty(), List.of(), List.of())));
     }
 
-    private Outcome sendStored(Stored stored, Request request, Read read, boolean lackedTime) {
+    private Outcome sendStored(Stored stored, Request request, Read read) {
         if (stored.planned().together()) {
             Outcome outcome = new Committing(stored, progress, patience).deliver();
-            return lackedTime ? dateBook(stored, request, outcome) : outcome;
+            return wasDated ? outcome : dateBook(stored, request, outcome);
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -211,8 +213,10 @@ final class Command {
         }
         try {
             requireOpen(auction, book);
-            Stored second = store(auction, book, auction.survey.last());
-            if (second.planned().isClean()) {
+            Caller found = caller.found(patience);
+            Stored second =
+                    found.is(Caller.Presence.WAITS) ? store(auction, book, auction.survey.last(), found) : first;
+            if (wasDated && second.planned().isClean()) {
                 // The first steps say what the trader changed.
                 boolean stood = undated.rows().stream().allMatch(row -> row.verdict() == Outcome.Verdict.DONE);
                 Stored told = new Stored(auction, (stood ? first : second).planned(), second.sealed(), second.commit());
@@ -258,20 +262,28 @@ final class Command {
     }
 
     private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        // Its date is no later than now, so one that is still awaited cannot override its caller's next.
-        if (!caller.waits().getAsBoolean()) {
+        Caller found = caller.found(brief(auction));
+        if (found.is(Caller.Presence.GONE)) {
             throw nothingSent(true, "its caller no longer waited for it");
+        } else if (found.is(Caller.Presence.AWAY) && reading.shortfall().isEmpty()) {
+            askTheTime(auction);
         }
-        return store(auction, isChange(request), () -> plan(auction, request, reading));
+        return store(auction, request, reading, found);
+    }
+
+    private Stored store(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
+        return store(auction, isChange(request), () -> plan(auction, request, reading, found));
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
-    private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading) {
-        Planner.Planned planned = Planner.plan(auction.setting(reading, caller), request, consent);
+    private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
+        Setting setting = auction.setting(reading, found);
+        wasDated = setting.timing().isDated();
+        Planner.Planned planned = Planner.plan(setting, request, consent);
         boolean missed = isChange(request)
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
-        return missed && auction.recall() ? plan(auction, request, reading) : planned;
+        return missed && auction.recall() ? plan(auction, request, reading, found) : planned;
     }
 
     /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
@@ -325,10 +337,9 @@ final class Command {
         List<Word> dated = sent;
         if (Stream.concat(stored.sealed().stream(), stored.planned().resends().stream())
                 .anyMatch(Word::isUntimed)) {
-            auction.date(
-                    stored.lastSeals(),
-                    first,
-                    first.shortfall().isEmpty() && caller.waits().getAsBoolean() ? caller : nobody);
+            if (first.shortfall().isEmpty() && stored.lastSeals().stream().anyMatch(Word::isUntimed)) {
+                auction.date(stored.lastSeals(), first, caller.found(patience));
+            }
             dated = stored.toSend();
         }
         Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);

@@ -4,12 +4,7 @@ import gavel.client.Moment;
 import gavel.client.TimeBounds;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.stream.LongStream;
 
 /**
  * When a stored word was given, by a later reading of the validators' clocks. The machine's own clocks may have been slewed, set
@@ -28,16 +23,27 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
     }
 
     /** A command that gets no read counts as lasting this long at least. */
-    private static final Duration SHORTEST_COMMAND = Duration.ofSeconds(1);
+    static final Duration SHORTEST_COMMAND = Duration.ofSeconds(1);
 
     private static final Duration AGREEMENT = SHORTEST_COMMAND.dividedBy(2);
 
-    static Optional<Hindsight> of(Origin origin, TimeBounds later) {
+    /** @param before the folder's last read before the word */
+    static Optional<Hindsight> of(Origin origin, Optional<TimeBounds> before, TimeBounds later) {
         Moment given = origin.given();
         Origin.Unread unread = origin.unread().orElseThrow();
         if (unread.hasEstimate()) {
-            return Optional.of(between(unread.dateNs(), given, later));
+            return agreed(unread.dateNs(), given, later)
+                    .or(() -> Optional.of(lost(unread.dateNs(), given, before, later)));
         }
+        // What looked like a sleep was a setting of the wall clock, if the stopwatch has counted all the time between
+        // two reads.
+        return before.filter(_ -> given.runsTo(later.at()) && unread.dateNs() != Origin.Unread.REFUTED)
+                .flatMap(it -> agreed(it.leastNs() + it.at().until(given).toNanos(), given, later))
+                .filter(it -> it.grade == Grade.SURE)
+                .or(() -> countedBack(unread, given, later));
+    }
+
+    private static Optional<Hindsight> countedBack(Origin.Unread unread, Moment given, TimeBounds later) {
         // A paused virtual machine stops both of its clocks, which leaves the wall clock wrong.
         boolean hasRun = given.runsTo(later.at())
                 && later.distanceTo(later.at().wallNs()).compareTo(AGREEMENT) < 0;
@@ -51,29 +57,27 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
         return Revision.at(grade == Grade.SURE ? latestNs : earliestNs);
     }
 
-    private static Hindsight between(long estimateNs, Moment given, TimeBounds later) {
-        // The stopwatch outlasts a setting of the wall clock, and that outlasts a sleep or a restart.
-        List<TimeBounds> counts = LongStream.of(
-                        given.until(later.at()).toNanos(), later.at().wallNs() - given.wallNs())
-                .mapToObj(ns -> new TimeBounds(given, later.leastNs() - ns, later.mostNs() - ns))
-                .toList();
-        TimeBounds nearest = Collections.min(counts, Comparator.comparing(it -> it.distanceTo(estimateNs)));
-        Duration gap = nearest.distanceTo(estimateNs);
-        if (gap.plus(nearest.width()).compareTo(SHORTEST_COMMAND) <= 0) {
-            return spanning(Grade.SURE, estimateNs, LongStream.of(nearest.mostNs()));
+    /** Only the stopwatch can bear out the count forward. A wall clock that has been put right agrees with any error of that. */
+    private static Optional<Hindsight> agreed(long estimateNs, Moment given, TimeBounds later) {
+        long sinceNs = given.until(later.at()).toNanos();
+        TimeBounds back = new TimeBounds(given, later.leastNs() - sinceNs, later.mostNs() - sinceNs);
+        Duration gap = back.distanceTo(estimateNs);
+        long latestNs = Math.max(estimateNs, back.mostNs());
+        if (gap.plus(back.width()).compareTo(SHORTEST_COMMAND) <= 0) {
+            return Optional.of(new Hindsight(Math.min(estimateNs, back.mostNs()), latestNs, Grade.SURE));
         }
-        return gap.compareTo(AGREEMENT) <= 0
-                ? spanning(Grade.ROUGH, estimateNs, ends(nearest))
-                : spanning(Grade.LOST, estimateNs, counts.stream().flatMapToLong(Hindsight::ends));
+        return Optional.of(new Hindsight(Math.min(estimateNs, back.leastNs()), latestNs, Grade.ROUGH))
+                .filter(_ -> gap.compareTo(AGREEMENT) <= 0);
     }
 
-    private static LongStream ends(TimeBounds bounds) {
-        return LongStream.of(bounds.leastNs(), bounds.mostNs());
-    }
-
-    private static Hindsight spanning(Grade grade, long estimateNs, LongStream others) {
-        LongSummaryStatistics all = others.summaryStatistics();
-        all.accept(estimateNs);
-        return new Hindsight(all.getMin(), all.getMax(), grade);
+    /** The stopwatch has strayed or stopped, so each count gets the widest margin. */
+    private static Hindsight lost(long estimateNs, Moment given, Optional<TimeBounds> before, TimeBounds later) {
+        TimeBounds back = later.backTo(given);
+        long forwardNs = before.map(TimeBounds::at)
+                .filter(read -> read.runsTo(given))
+                .map(read -> estimateNs - read.until(given).toNanos() + read.leastNsUntil(given))
+                .orElse(0L);
+        long backNs = given.runsTo(later.at()) ? Math.min(estimateNs, back.leastNs()) : 0;
+        return new Hindsight(Math.max(forwardNs, backNs), Math.max(estimateNs, back.mostNs()), Grade.LOST);
     }
 }

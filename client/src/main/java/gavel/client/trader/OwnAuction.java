@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -252,14 +251,12 @@ final class OwnAuction {
     }
 
     private Timing timing(View view, Survey.Reading reading, Caller caller) {
-        Optional<Fact.Read> last = view.listings().stream()
-                .flatMap(listing -> listing.lastRead().stream())
-                .max(Comparator.comparingLong(Fact.Read::timeNs));
+
         return new Timing(
                 caller,
                 Moment.now(),
                 trader.client.clock().readings(),
-                last,
+                () -> view.listings().stream().flatMap(Words::readTimes),
                 reading.shortfall().isEmpty());
     }
 

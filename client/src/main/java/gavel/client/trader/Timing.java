@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +32,10 @@ final class Timing {
     private final Moment now;
     private final boolean read;
     private final boolean timed;
+    private final boolean dated;
+    private final Supplier<Stream<TimeBounds>> reads;
     private final List<TimeBounds> since;
+    private final Map<Moment, Optional<TimeBounds>> readsBefore = new ConcurrentHashMap<>();
     private final Map<Word, Origin> books = new ConcurrentHashMap<>();
 
     /** The request began no earlier. With no reading since, that takes the stopwatch on trust. */
@@ -44,29 +48,33 @@ final class Timing {
 
     /**
      * @param readings this process's latest of a quorum's clocks
-     * @param last the folder's last read, whichever process made that
+     * @param reads the folder's, whichever process made them
      * @param read whether a quorum has shown the account's entries since the request was given
      */
-    Timing(Caller caller, Moment now, List<TimeBounds> readings, Optional<Fact.Read> last, boolean read) {
+    Timing(Caller caller, Moment now, List<TimeBounds> readings, Supplier<Stream<TimeBounds>> reads, boolean read) {
+        this.reads = reads;
         this.given = caller.given();
         this.heldUp = caller.heldUp();
         this.now = now;
         this.read = read;
         this.since = readings.stream().filter(it -> it.isSince(given)).toList();
         long sleptNs = Math.max(0, given.uncounted(now).toNanos());
+        long latestNs;
         if (since.isEmpty()) {
-            List<TimeBounds> known = Stream.concat(readings.stream(), last.map(Fact.Read::time).stream())
-                    .toList();
+            List<TimeBounds> known =
+                    Stream.concat(readings.stream(), reads.get()).toList();
             Optional<TimeBounds> running = known.stream()
                     .filter(it -> it.at().runsTo(given) || given.runsTo(it.at()))
                     .max(Comparator.comparingLong(TimeBounds::leastNs));
             long passedNs = known.stream().mapToLong(TimeBounds::leastNs).max().orElse(0);
             this.timed = running.isPresent();
+            this.dated = false;
             this.earliestNs =
                     running.map(it -> it.leastNs() + it.at().until(given).toNanos())
                                     .orElse(passedNs)
                             - heldUp.toNanos();
             this.dateNs = running.map(this::leastNs).orElse(passedNs) - heldUp.toNanos();
+            latestNs = earliestNs + heldUp.toNanos();
         } else {
             long mostNs = since.stream()
                     .mapToLong(it -> it.backTo(given).mostNs())
@@ -78,9 +86,13 @@ final class Timing {
             boolean wasRight = awake.distanceTo(given.wallNs()).compareTo(LEEWAY) < 0;
             this.timed = true;
             this.earliestNs = awake.leastNs() - (wasRight ? 0 : sleptNs) - heldUp.toNanos();
-            this.dateNs = mostNs;
+            // A caller that has left may have said something else by the latest time that the readings allow.
+            this.dated =
+                    caller.is(Caller.Presence.WAITS) || mostNs - earliestNs <= Hindsight.SHORTEST_COMMAND.toNanos();
+            this.dateNs = dated ? mostNs : earliestNs;
+            latestNs = mostNs;
         }
-        this.presentNs = Math.max(dateNs, earliestNs + heldUp.toNanos()) + given.mostNsUntil(now) + sleptNs;
+        this.presentNs = latestNs + given.mostNsUntil(now) + sleptNs;
     }
 
     Moment given() {
@@ -91,9 +103,9 @@ final class Timing {
         return read;
     }
 
-    /** Whether a quorum has given its time since the request was given. */
+    /** Whether a quorum has given its time since the request was given, and before its caller may have given up. */
     boolean isDated() {
-        return !since.isEmpty();
+        return dated;
     }
 
     /** Whether it is dated, or a stopwatch has run since an earlier reading. */
@@ -136,7 +148,9 @@ final class Timing {
         if (isDated() && given.equals(origin.given())) {
             return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
         }
-        return since.stream().min(Comparator.comparing(TimeBounds::width)).flatMap(it -> Hindsight.of(origin, it));
+        return since.stream()
+                .min(Comparator.comparing(TimeBounds::width))
+                .flatMap(it -> Hindsight.of(origin, readBefore(origin.given()), it));
     }
 
     /** A folder keeps no origin for a commit, but does for its members. */
@@ -145,6 +159,16 @@ final class Timing {
                 .findFirst()
                 .orElse(commit)
                 .origin();
+    }
+
+    /** The latest by the stopwatch, which may be one from before a restart. */
+    private Optional<TimeBounds> readBefore(Moment word) {
+        return readsBefore.computeIfAbsent(
+                word,
+                _ -> reads.get()
+                        .filter(it -> !it.at().until(word).isNegative())
+                        .max(Comparator.comparing((TimeBounds it) -> it.at().runsTo(word))
+                                .thenComparingLong(TimeBounds::leastNs)));
     }
 
     private long leastNs(TimeBounds reading) {

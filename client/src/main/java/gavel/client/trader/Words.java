@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;
@@ -49,6 +50,7 @@ final class Words {
     private final Set<String> withdrawnLots = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
     private Optional<Fact.Read> lastRead = Optional.empty();
+    private final Set<TimeBounds> readTimes = new LinkedHashSet<>();
     private int completeAt = -1;
     private boolean old;
     private boolean hasRows;
@@ -101,6 +103,11 @@ final class Words {
     /** The latest read of a quorum. */
     Optional<Fact.Read> lastRead() {
         return lastRead;
+    }
+
+    /** When each such read was made. */
+    Stream<TimeBounds> readTimes() {
+        return readTimes.stream();
     }
 
     /** Whether the listing has ended, and validators have no entry that is not here. */
@@ -269,6 +276,7 @@ final class Words {
             case Fact.Read read -> {
                 lastRead =
                         lastRead.filter(last -> last.timeNs() > read.timeNs()).or(() -> Optional.of(read));
+                readTimes.add(read.time());
                 old |= !read.hasLines();
                 unshown = read.unshown();
                 if (voided.addAll(read.voided())) {

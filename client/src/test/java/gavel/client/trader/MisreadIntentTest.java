@@ -20,9 +20,6 @@ class MisreadIntentTest {
     private final Machine main = auction.machine();
 
     @Test
-    @ExpectedToFail(
-            value = "a corrected wall clock agrees with the count forward",
-            withExceptions = AssertionError.class)
     void aClockThatIsPutRightLiftsAStoredWordOverNoLaterOne() {
         main.send(place("north", 100));
         auction.pass(Duration.ofMinutes(2));

@@ -152,4 +152,29 @@ class OrderTest {
         main.resend();
         assertThat(main.list()).containsExactly("north 50 acknowledged");
     }
+
+    @Test
+    void aClockThatIsPutRightOnWakingLiftsAStoredWordOverNoLaterOne() {
+        main.gained = Duration.ofSeconds(10);
+        main.send(Way.OUTAGE, replace("a", 190));
+        other.send(replace("a", 50));
+        auction.pass(Duration.ofMinutes(1));
+        main.gained = main.gained.minusMinutes(1);
+        main.aheadNs = -main.gained.toNanos();
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
+    }
+
+    @Test
+    void aCallWhoseTicketIsNotAskedForIsDatedBeforeItsCallersNextInstruction() {
+        other.send(Way.HELD, replace("a", 50));
+        auction.pass(Duration.ofSeconds(57));
+        main.age = Duration.ofMinutes(1);
+        main.presence = Caller.Presence.AWAY;
+        main.send(replace("a", 190));
+        assertThat(auction.standing()).containsExactly("north 190");
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }

@@ -226,13 +226,14 @@ final class PaperAuction {
         /** How long each request has lain in a desk's socket. */
         Duration heldUp = Duration.ZERO;
 
+        Caller.Presence presence = Caller.Presence.WAITS;
+
         /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
         Duration gained = Duration.ZERO;
 
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
-        private long readNs;
-        private Moment readAt = Moment.UNKNOWN;
+        private final List<TimeBounds> readTimes = new ArrayList<>();
         private final long startedNs = Duration.ofDays(++machines).toNanos();
 
         Machine backup() {
@@ -241,8 +242,8 @@ final class PaperAuction {
             copy.keys.addAll(keys);
             facts.forEach((auction, some) -> copy.facts.put(auction, new ArrayList<>(some)));
             copy.known = known;
-            copy.readNs = readNs;
-            copy.readAt = copy.moment(readNs);
+            readTimes.forEach(
+                    it -> copy.readTimes.add(new TimeBounds(copy.moment(it.leastNs()), it.leastNs(), it.mostNs())));
             return copy;
         }
 
@@ -283,6 +284,9 @@ final class PaperAuction {
 
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
+            if (restarted) {
+                readTimes.replaceAll(it -> new TimeBounds(Moment.UNKNOWN, it.leastNs(), it.mostNs()));
+            }
             boolean reads = way == Way.CONFIRMED || way == Way.HELD;
             if (reads) {
                 read();
@@ -304,10 +308,10 @@ final class PaperAuction {
                             new Caller(
                                     new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
                                     heldUp,
-                                    () -> true),
+                                    _ -> presence),
                             moment(timeNs),
                             reads ? List.of(clocks(timeNs)) : List.of(),
-                            Optional.of(new Fact.Read(readNs, restarted ? Moment.UNKNOWN : readAt, List.of(), true, 0)),
+                            readTimes::stream,
                             reads),
                     Optional.empty(),
                     Optional.empty(),
@@ -361,8 +365,7 @@ final class PaperAuction {
 
         private void read() {
             known = List.copyOf(listings);
-            readNs = timeNs;
-            readAt = moment(timeNs);
+            readTimes.add(new TimeBounds(moment(timeNs), timeNs, timeNs));
             for (Listing listing : known) {
                 Digest id = listing.id(CLUSTER);
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
@@ -389,7 +392,7 @@ final class PaperAuction {
                             Caller.direct(moment(timeNs + 1)),
                             moment(timeNs + 1),
                             List.of(clocks(timeNs + 1)),
-                            Optional.empty(),
+                            readTimes::stream,
                             true),
                     BigInteger.valueOf(funds.cents())
                             .subtract(view.present().holdings().cents()));
