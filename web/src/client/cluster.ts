@@ -2,7 +2,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { check, type Hex, int, list, long, text } from "./codec.ts";
 import { hash } from "./hash.ts";
-import { type Certificate, Digest, Listing } from "./records.ts";
+import { type Certificate, Digest, Edition, Listing } from "./records.ts";
 
 export interface Member {
   name: string;
@@ -22,6 +22,7 @@ interface ClusterFile {
     shards: number;
     exchange: Hex;
     members: Member[];
+    edition?: Edition | undefined;
     predecessor?: Hex | undefined;
     accountsFrom?: number | undefined;
   };
@@ -35,7 +36,8 @@ export function fingerprint({ roster, key }: Pick<ClusterFile, "roster" | "key">
     hash("roster", text.encode(roster.name), ...sizes, roster.exchange),
   );
   const from = roster.accountsFrom ?? 0;
-  const ownId = from === 0 ? membersId : hash("roster-accounts-from", membersId, int.encode(from));
+  const placedId = from === 0 ? membersId : hash("roster-accounts-from", membersId, int.encode(from));
+  const ownId = roster.edition ? hash("roster-edition", placedId, Edition.encode(roster.edition)) : placedId;
   const rosterId = roster.predecessor ? hash("roster-predecessor", ownId, roster.predecessor) : ownId;
   return hash("cluster", rosterId, int.encode(key.threshold), key.key, list(Digest).encode(key.shareKeys));
 }

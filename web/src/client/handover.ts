@@ -1,7 +1,7 @@
 import { Cluster, fingerprint } from "./cluster.ts";
 import { added, check, hex, int, list, long, optional, record, text, type Value } from "./codec.ts";
 import { hash } from "./hash.ts";
-import { Certificate, Digest } from "./records.ts";
+import { Certificate, Digest, Edition } from "./records.ts";
 
 const Tag = hex(1);
 /** The outcome `applied`, and then an order that has a height and hands over. */
@@ -28,6 +28,7 @@ const Body = list(
       threshold: int,
       shards: int,
       exchange: hex(32),
+      edition: added(Edition),
       predecessor: optional(Digest),
       accountsFrom: added(int),
       members: list(Member),

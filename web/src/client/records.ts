@@ -31,10 +31,15 @@ export const Listing = record({
 });
 export type Listing = Value<typeof Listing>;
 
+/** A set of rules, named for the release that brought it. Records leave out the first. */
+export const Edition = choice("v4", "v5");
+export type Edition = Value<typeof Edition>;
+
 export const AuctionInfo = record({
   id: Digest,
   name: text,
   closeNs: long,
+  edition: added(Edition),
   lots: int,
   stage: choice("open", "closed", "unlocked", "settled", "cancelled"),
   /** The positions of the lots that the exchange has taken out, if there are any. */

@@ -9,6 +9,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
@@ -84,7 +85,7 @@ class ReserveSealingTest {
                 .multiply(Stream.of(7L, 15L, 29L, 49L).map(Scalar::of).toList())
                 .elements();
         return new Cluster(
-                new Roster("test", 1, 3, 1, EXCHANGE.verifyingKey(), members),
+                new Roster("test", 1, 3, 1, EXCHANGE.verifyingKey(), members).under(Edition.V4),
                 new ThresholdKey(3, points.getFirst(), points.subList(1, 4)));
     }
 }

@@ -7,6 +7,7 @@ import gavel.crypto.dkg.Ceremony;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
@@ -19,6 +20,10 @@ import java.util.stream.IntStream;
 /** A cluster with all of its secrets, so that a test can speak as any validator. */
 public record TestCluster(Cluster cluster, List<SigningKey> identities, List<KeyShare> shares, SigningKey exchange) {
     public static TestCluster of(int validators, int quorum, int shards) {
+        return of(validators, quorum, shards, Edition.NEWEST);
+    }
+
+    public static TestCluster of(int validators, int quorum, int shards, Edition rules) {
         Random random = new Random(validators);
         List<SigningKey> keys = IntStream.range(0, validators)
                 .mapToObj(_ -> SigningKey.generate(random))
@@ -31,7 +36,7 @@ public record TestCluster(Cluster cluster, List<SigningKey> identities, List<Key
                 .mapToObj(
                         i -> new Roster.Member("v" + i, keys.get(i).verifyingKey(), new Digest(i, 0, 0, 0), endpoints))
                 .toList();
-        Roster roster = new Roster("test", 1, quorum, shards, exchange.verifyingKey(), members);
+        Roster roster = new Roster("test", 1, quorum, shards, exchange.verifyingKey(), members).under(rules);
         var done = Ceremony.runInMemory(roster.id(), quorum, keys, random);
         return new TestCluster(
                 new Cluster(roster, done.getFirst().key()),

@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param epoch 1 at first, and one more with each change of members, key or shard count
  * @param threshold the quorum size q, which stores a bid, records a close and opens
+ * @param edition the rules that its log starts with, absent from every roster up to 4.0.0. Read it with {@link #rules}
  * @param predecessor the one cluster whose accounts this one can take over. A first epoch has none, and nor has a roster
  *     made by 1.2.0 or earlier
  * @param accountsFrom 1 if the first shard has no accounts. Otherwise it is absent, as in every roster up to 3.0.0
@@ -23,6 +24,7 @@ public record Roster(
         int threshold,
         int shards,
         VerifyingKey exchange,
+        @Added Optional<Edition> edition,
         Optional<Digest> predecessor,
         @Added Optional<Integer> accountsFrom,
         List<Member> members) {
@@ -34,6 +36,7 @@ public record Roster(
     private static final Domain ID = new Domain("roster");
     private static final Domain PREDECESSOR = new Domain("roster-predecessor");
     private static final Domain ACCOUNTS_FROM = new Domain("roster-accounts-from");
+    private static final Domain EDITION = new Domain("roster-edition");
     private static final Domain MEMBER = new Domain("member");
 
     /** Where one process listens. */
@@ -92,6 +95,9 @@ public record Roster(
         if (accountsFrom.isPresent() && (accountsFrom.get() != 1 || shards == 1)) {
             throw new IllegalArgumentException("only the first of several shards can be without accounts");
         }
+        if (!edition.equals(Edition.of(edition).field())) {
+            throw new IllegalArgumentException("a roster leaves the first edition out");
+        }
         if (epoch < 1) {
             throw new IllegalArgumentException("epochs count from 1, not " + epoch);
         }
@@ -125,6 +131,7 @@ public record Roster(
                 threshold,
                 shards,
                 exchange,
+                Edition.NEWEST.field(),
                 predecessor,
                 shards >= MANY_SHARDS ? Optional.of(1) : Optional.empty(),
                 members);
@@ -147,12 +154,22 @@ public record Roster(
             id = ID.hash(id, member.name(), member.identity(), member.tlsPin());
         }
         id = accountsFrom.isPresent() ? ACCOUNTS_FROM.hash(id, accountsFrom.get()) : id;
+        id = edition.isPresent() ? EDITION.hash(id, edition.get()) : id;
         return predecessor.isPresent() ? PREDECESSOR.hash(id, predecessor.get()) : id;
     }
 
     /** The same cluster's, if only the members' addresses differ. */
     public Roster withMembers(List<Member> moved) {
-        return new Roster(name, epoch, threshold, shards, exchange, predecessor, accountsFrom, moved);
+        return new Roster(name, epoch, threshold, shards, exchange, edition, predecessor, accountsFrom, moved);
+    }
+
+    public Edition rules() {
+        return Edition.of(edition);
+    }
+
+    /** Another cluster's, which starts with these rules. */
+    public Roster under(Edition rules) {
+        return new Roster(name, epoch, threshold, shards, exchange, rules.field(), predecessor, accountsFrom, members);
     }
 
     public Member member(int validator) {

@@ -153,14 +153,7 @@ final class PaperCluster {
 
     private AuctionInfo info(PaperLane lane) {
         Auction auction = lane.auction();
-        return new AuctionInfo(
-                auction.id(),
-                auction.listing().name(),
-                auction.listing().closeNs(),
-                auction.listing().lots().size(),
-                auction.stage(),
-                Ended.unlessEmpty(auction.withdrawnLots()),
-                ledger.ended(auction.id()).flatMap(Ended::cancelled));
+        return AuctionInfo.of(ledger, auction.id());
     }
 
     private static Reply ok(Object value) {

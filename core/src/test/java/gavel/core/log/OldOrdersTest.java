@@ -3,6 +3,7 @@ package gavel.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.TestCluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.protocol.ledger.CertifiedCheckpoint;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class OldOrdersTest {
     private static final List<Instruction.Transfer> NINETY = List.of(new Instruction.Transfer("alice", new Money(90)));
 
-    private final Market market = new Market(TestCluster.of(3, 2, 1));
+    private final Market market = new Market(TestCluster.of(3, 2, 1, Edition.V4));
     private final Ledger ledger = new Ledger(market.cluster);
 
     @BeforeEach
@@ -40,7 +41,8 @@ class OldOrdersTest {
     @Test
     void aPayoutAndAHandoverReplayToTheSameCheckpoint() {
         Instruction.RosterV1 next = unnamed(2);
-        Market heir = market.with(new Roster(next.name(), 2, next.threshold(), 1, next.exchange(), next.members()));
+        Market heir = market.with(
+                new Roster(next.name(), 2, next.threshold(), 1, next.exchange(), next.members()).under(Edition.V4));
         ledger.apply(
                 List.of(new Command.OrderV1(market.datedOrder(new Instruction.HandOverV1(next, heir.cluster.key())))));
         List<byte[]> pages = ledger.snapshot().pages();

@@ -1,7 +1,6 @@
 package gavel.node.api;
 
 import gavel.core.host.Self;
-import gavel.protocol.Listing;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Replies;
@@ -13,7 +12,6 @@ import gavel.wire.Digest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What is public before the close: this process's status, the auctions and their listings. */
@@ -121,35 +119,13 @@ final class AuctionRoutes {
         if (height != ledger.height()) {
             height = ledger.height();
             all = Stream.concat(
-                            ledger.ended().stream().map(AuctionRoutes::info),
-                            ledger.unsettled().stream().map(AuctionRoutes::info))
+                            ledger.ended().stream().map(Ended::id),
+                            ledger.unsettled().stream().map(Auction::id))
+                    .map(id -> AuctionInfo.of(ledger, id))
                     .toList();
             all.forEach(info -> byNameOrId.put(info.name(), info));
             // Ids go in last, so that no name can hide one.
             all.forEach(info -> byNameOrId.put(info.id().toString(), info));
         }
-    }
-
-    private static AuctionInfo info(Ended ended) {
-        return new AuctionInfo(
-                ended.id(),
-                ended.name(),
-                ended.closeNs(),
-                ended.lots(),
-                ended.stage(),
-                ended.withdrawn(),
-                ended.cancelled());
-    }
-
-    private static AuctionInfo info(Auction auction) {
-        Listing listing = auction.listing();
-        return new AuctionInfo(
-                auction.id(),
-                listing.name(),
-                listing.closeNs(),
-                listing.lots().size(),
-                auction.stage(),
-                Ended.unlessEmpty(auction.withdrawnLots()),
-                Optional.empty());
     }
 }

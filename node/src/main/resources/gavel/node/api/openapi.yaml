@@ -765,6 +765,7 @@ components:
         id: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        edition: {$ref: "#/components/schemas/Edition"}
         lots: {type: integer}
         stage: {$ref: "#/components/schemas/Stage"}
         withdrawn: {type: array, items: {type: integer}}
@@ -1044,6 +1045,9 @@ components:
     Disclosure:
       type: string
       enum: [public, confidential]
+    Edition:
+      type: string
+      enum: [v4, v5]
     Element:
       {type: string, pattern: '^[0-9a-f]{64}$'}
     Elements:
@@ -1794,6 +1798,7 @@ components:
         threshold: {type: integer}
         shards: {type: integer}
         exchange: {$ref: "#/components/schemas/VerifyingKey"}
+        edition: {$ref: "#/components/schemas/Edition"}
         predecessor: {$ref: "#/components/schemas/Digest"}
         accountsFrom: {type: integer}
         members: {type: array, items: {$ref: "#/components/schemas/Roster.Member"}}

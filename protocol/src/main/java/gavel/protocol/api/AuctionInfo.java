@@ -1,5 +1,10 @@
 package gavel.protocol.api;
 
+import gavel.protocol.Edition;
+import gavel.protocol.Listing;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Added;
 import gavel.wire.Digest;
@@ -11,6 +16,7 @@ import java.util.Optional;
  * Where an auction stands in the control log. The id is the hash of the listing, so whoever trusts the id can take the
  * listing from anyone.
  *
+ * @param edition that of its rules, which never changes. Read it with {@link #rules}
  * @param withdrawn the positions of the lots that the exchange has taken out, in rising order, if there are any
  * @param reason why the exchange cancelled it
  */
@@ -18,12 +24,50 @@ public record AuctionInfo(
         Digest id,
         String name,
         long closeNs,
+        @Added Optional<Edition> edition,
         int lots,
         Stage stage,
         @Added Optional<List<Integer>> withdrawn,
         Optional<String> reason) {
     public AuctionInfo(Digest id, String name, long closeNs, int lots, Stage stage, Optional<String> reason) {
-        this(id, name, closeNs, lots, stage, Optional.empty(), reason);
+        this(id, name, closeNs, Edition.NEWEST.field(), lots, stage, Optional.empty(), reason);
+    }
+
+    /** Of an auction that the ledger has listed. */
+    public static AuctionInfo of(Ledger ledger, Digest id) {
+        return ledger.auction(id).map(AuctionInfo::of).orElseGet(() -> {
+            Ended ended = ledger.ended(id).orElseThrow();
+            return new AuctionInfo(
+                    id,
+                    ended.name(),
+                    ended.closeNs(),
+                    ledger.rules(ended).field(),
+                    ended.lots(),
+                    ended.stage(),
+                    ended.withdrawn(),
+                    ended.cancelled());
+        });
+    }
+
+    private static AuctionInfo of(Auction auction) {
+        Listing listing = auction.listing();
+        return new AuctionInfo(
+                auction.id(),
+                listing.name(),
+                listing.closeNs(),
+                auction.rules().field(),
+                listing.lots().size(),
+                auction.stage(),
+                Ended.unlessEmpty(auction.withdrawnLots()),
+                Optional.empty());
+    }
+
+    public Edition rules() {
+        return Edition.of(edition);
+    }
+
+    public AuctionInfo under(Edition rules) {
+        return new AuctionInfo(id, name, closeNs, rules.field(), lots, stage, withdrawn, reason);
     }
 
     /** Whether the exchange has taken out the lot at this position in the listing. */

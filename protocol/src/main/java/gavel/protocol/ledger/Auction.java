@@ -1,6 +1,7 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.close.Cut;
 import gavel.protocol.opening.Blind;
@@ -25,6 +26,7 @@ public final class Auction {
     private final long listedAt;
     private final boolean listedSinceUpgrade;
     private final boolean hasLines;
+    private final Edition rules;
     private final Instruction.ListAuction terms;
     private final NavigableMap<Integer, Cut> cuts = new TreeMap<>();
     private final NavigableMap<Integer, List<Blind>> blinds = new TreeMap<>();
@@ -47,6 +49,7 @@ public final class Auction {
             long listedAt,
             boolean listedSinceUpgrade,
             boolean hasLines,
+            Edition rules,
             Instruction.ListAuction terms,
             Accounts accounts) {
         this.id = id;
@@ -54,6 +57,7 @@ public final class Auction {
         this.listedAt = listedAt;
         this.listedSinceUpgrade = listedSinceUpgrade;
         this.hasLines = hasLines;
+        this.rules = rules;
         this.terms = terms;
         this.bidders = accounts.live(number, id);
     }
@@ -75,6 +79,11 @@ public final class Auction {
     /** Whether its bids are lines. If not, a release up to 3.0.0 listed it, and it closes under that release's rules. */
     public boolean hasLines() {
         return hasLines;
+    }
+
+    /** The ledger's when it was listed. */
+    public Edition rules() {
+        return rules;
     }
 
     public Instruction.ListAuction terms() {

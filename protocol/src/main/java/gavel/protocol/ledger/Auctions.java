@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -19,13 +21,18 @@ import java.util.stream.Stream;
 final class Auctions {
     private final Accounts accounts;
     private final LongSupplier upgradedAt;
+    private final LongFunction<Edition> rulesAt;
     private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
     private final Map<Digest, Ended> ended = new HashMap<>();
     private final List<Ended> endedInOrder = new ArrayList<>();
     private long linesAt;
 
-    /** @param upgradedAt gives {@link Ledger#upgradedAt} */
-    Auctions(Accounts accounts, LongSupplier upgradedAt) {
+    /**
+     * @param upgradedAt gives {@link Ledger#upgradedAt}
+     * @param rulesAt gives the rules of the block at a height
+     */
+    Auctions(Accounts accounts, LongSupplier upgradedAt, LongFunction<Edition> rulesAt) {
+        this.rulesAt = rulesAt;
         this.accounts = accounts;
         this.upgradedAt = upgradedAt;
     }
@@ -51,6 +58,10 @@ final class Auctions {
     /** The height of the first listing whose bids are lines, or 0. */
     long linesAt() {
         return linesAt;
+    }
+
+    Edition rules(long listedAt) {
+        return rulesAt.apply(listedAt);
     }
 
     boolean hasLines(long listedAt) {
@@ -137,7 +148,14 @@ final class Auctions {
 
     private Auction newAuction(Digest id, int number, long listedAt, Instruction.ListAuction terms) {
         return new Auction(
-                id, number, listedAt, isSince(upgradedAt.getAsLong(), listedAt), hasLines(listedAt), terms, accounts);
+                id,
+                number,
+                listedAt,
+                isSince(upgradedAt.getAsLong(), listedAt),
+                hasLines(listedAt),
+                rulesAt.apply(listedAt),
+                terms,
+                accounts);
     }
 
     /** @param start the height at which a release's rules started, or 0 if they have not */

@@ -332,12 +332,20 @@ public sealed interface Instruction extends Order.Content {
     record RosterV1(
             String name, int epoch, int threshold, int shards, VerifyingKey exchange, List<Roster.Member> members) {
         public RosterV1 {
-            members = new Roster(name, epoch, threshold, shards, exchange, Optional.empty(), Optional.empty(), members)
-                    .members();
+            members = new Roster(name, epoch, threshold, shards, exchange, members).members();
         }
 
         Roster roster() {
-            return new Roster(name, epoch, threshold, shards, exchange, Optional.empty(), Optional.empty(), members);
+            return new Roster(
+                    name,
+                    epoch,
+                    threshold,
+                    shards,
+                    exchange,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    members);
         }
     }
 

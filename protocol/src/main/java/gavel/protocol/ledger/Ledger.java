@@ -2,6 +2,7 @@ package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.Settlement;
@@ -48,7 +49,8 @@ public final class Ledger {
         this.accounts = new Accounts(cluster);
         this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
-        this.auctions = new Auctions(accounts, () -> upgradedAt);
+        this.auctions =
+                new Auctions(accounts, () -> upgradedAt, _ -> cluster.roster().rules());
         this.rules = new OrderRules(this, cluster, accounts, auctions, payouts, succession, orders);
     }
 
@@ -68,6 +70,16 @@ public final class Ledger {
      */
     public long upgradedAt() {
         return upgradedAt;
+    }
+
+    /** Those of the next block. */
+    public Edition rules() {
+        return cluster.roster().rules();
+    }
+
+    /** {@link Auction#rules} for one that has ended. */
+    public Edition rules(Ended auction) {
+        return auctions.rules(auction.listedAt());
     }
 
     /** In the order listed. */

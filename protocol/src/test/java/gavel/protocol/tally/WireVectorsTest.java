@@ -12,6 +12,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
@@ -361,7 +362,8 @@ public class WireVectorsTest {
                         Collections.nCopies(20, one.endpoints().getFirst())))
                 .toList();
         return new Cluster(
-                new Roster(old.name(), 2, 3, 20, old.exchange(), Optional.of(cluster.id()), members), cluster.key());
+                new Roster(old.name(), 2, 3, 20, old.exchange(), Optional.of(cluster.id()), members).under(Edition.V4),
+                cluster.key());
     }
 
     /** Three of four, in two shards, with the key shared by the polynomial 7 + 5x + 3x^2. */
@@ -369,13 +371,14 @@ public class WireVectorsTest {
         Roster old = cluster.roster();
         return new Cluster(
                 new Roster(
-                        old.name(),
-                        2,
-                        old.threshold(),
-                        old.shards(),
-                        old.exchange(),
-                        Optional.of(cluster.id()),
-                        old.members()),
+                                old.name(),
+                                2,
+                                old.threshold(),
+                                old.shards(),
+                                old.exchange(),
+                                Optional.of(cluster.id()),
+                                old.members())
+                        .under(Edition.V4),
                 cluster.key());
     }
 
@@ -396,7 +399,7 @@ public class WireVectorsTest {
                         .toList())
                 .elements();
         return new Cluster(
-                new Roster("vectors", 1, 3, 2, key("exchange").verifyingKey(), members),
+                new Roster("vectors", 1, 3, 2, key("exchange").verifyingKey(), members).under(Edition.V4),
                 new ThresholdKey(3, points.getFirst(), points.subList(1, 5)));
     }
 }

@@ -1,0 +1,30 @@
+package gavel.protocol;
+
+import java.util.Optional;
+
+/**
+ * A set of rules for the ledger and the tally, named for the release that brought it. A ledger starts with its roster's
+ * edition, and moves to a later one at a block of its log. An auction keeps the one under which it was listed.
+ */
+public enum Edition {
+    /** Also that of everything before 4.0.0. */
+    V4,
+    V5;
+
+    public static final Edition NEWEST = V5;
+
+    /** Reads a field that {@link #field} made. */
+    public static Edition of(Optional<Edition> field) {
+        return field.orElse(V4);
+    }
+
+    /** What a record holds. The first edition is left out, so that what 4.0.0 made keeps its encoding. */
+    public Optional<Edition> field() {
+        return Optional.of(this).filter(edition -> edition != V4);
+    }
+
+    /** Whether it is that one or a later one. */
+    public boolean has(Edition other) {
+        return compareTo(other) >= 0;
+    }
+}
