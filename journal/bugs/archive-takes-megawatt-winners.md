@@ -1,12 +1,19 @@
-# Archiving takes away who won megawatts
+# Archiving took away who won megawatts
 
-Found by an independent model tester of the administrator's tools. It is not fixed.
+Found by an independent model tester of the administrator's tools.
 
-**How it shows.** Once an auction with a divisible lot is archived, `exchange settlement` and `account winnings` show nothing of it, not even its whole lots.
+**How it showed.** Once an auction with a divisible lot was archived, `exchange settlement` and `account winnings` showed nothing of it, not even its whole lots.
 
-**Cause.** The result names only the winners of whole lots. The others are in the rows, which go to the archive.
+**Cause.** The result names only the winners of whole lots. The others are in the rows, which went to the archive.
 
-**Options, none yet built.** Keeping the rows gives up much of the room that archiving frees. Keeping only the pages with a winner could be checked
-against each lot's sold megawatts, but does nothing for what is archived already. The settlement's block has each account's total charge, which covers that, though not by lot.
+**Fix.** Such an auction's rows stay in the store, under the mark `Archived.WITH_ROWS`, and each read says which part it needs. A trader finds its rows by its entries' slots, and those are archived,
+so `account winnings` then asks validators to go through the rows for it. For what 4.0.0 archived, and on a new disk, `archive` copies the rows in from the file.
 
-**Test.** `ArchivesTest.whoWasChargedForMegawattsIsStillToldOnceTheyAreArchived`, which is expected to fail.
+| option that lost | why |
+| --- | --- |
+| keep only the pages with a winner | it loses the curve and what an account asked for, and needs a second proof that nothing is missing |
+| read the charges in the settlement's block | they are totals with no lots, and miss who won at a price of nothing |
+
+**Cost.** Archiving no longer frees those rows. `account winnings` for an archived auction has seven validators read their shard's rows.
+
+**Test.** `ArchivesTest.whoWasChargedForMegawattsIsStillToldOnceTheyAreArchived`.

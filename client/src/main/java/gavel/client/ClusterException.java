@@ -17,6 +17,15 @@ public class ClusterException extends RuntimeException {
         this.aboutPass = aboutPass;
     }
 
+    /** Too many validators have moved what was asked for to their archives. */
+    public static final class Archived extends ClusterException {
+        private static final long serialVersionUID = 1;
+
+        Archived() {
+            super(true, "the auction's bids are archived; ask an administrator to bring them back");
+        }
+    }
+
     /** Whether validators refused the pass itself, and not what it asked for. */
     public boolean isAboutPass() {
         return aboutPass;

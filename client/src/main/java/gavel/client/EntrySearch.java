@@ -211,6 +211,9 @@ final class EntrySearch {
                             validator, shard, Call.post(Urls.ownEntries(auction.id(), extent.since()), signed))
                     .get();
             long answeredNs = System.nanoTime();
+            if (reply.status() == Urls.ARCHIVED_STATUS) {
+                throw new ClusterException.Archived();
+            }
             if (reply.blamesRequest()) {
                 throw new ClusterException(!reply.withoutQuorum(), reply.problem());
             }

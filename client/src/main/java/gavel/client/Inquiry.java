@@ -232,8 +232,7 @@ final class Inquiry<T> {
         } else if ((takesDoubt || hopeless) && unsure.isPresent()) {
             result.completeExceptionally(unsure.get().explainWithoutQuorum());
         } else if (hopeless && round.archived >= overlap) {
-            result.completeExceptionally(new ClusterException(
-                    true, "the auction's bids are archived; ask an administrator to bring them back"));
+            result.completeExceptionally(new ClusterException.Archived());
         } else if (links.isClosed()
                 || (hopeless
                         && !polling

@@ -304,6 +304,11 @@ public final class Reader {
         return new Revealed(client, lot.summary(), credential).ofLot(lot);
     }
 
+    /** One account's rows. Validators go through their whole shard for them, so it is slow. */
+    public CompletableFuture<List<RevealedRow>> rows(CertifiedResult result, String account, SigningKey key) {
+        return new Revealed(client, result.result().summary(), new Credential.Key(key)).ofAccount(account);
+    }
+
     /** What anyone may know of the bids on a confidential auction's lot. {@link Bulletin#of} gives the same from public rows. */
     public CompletableFuture<Bulletin> bulletin(ProvedLot lot) {
         return new Revealed(client, lot.summary(), credential).bulletin(lot);

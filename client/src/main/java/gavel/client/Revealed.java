@@ -79,7 +79,26 @@ record Revealed(Client client, Summary trusted, Credential credential) {
                         .toList()));
     }
 
-    /** The same rows as verified pages. */
+    /** No page can prove to one account that it has no row there, so this takes the word of 2q - n validators. */
+    CompletableFuture<List<RevealedRow>> ofAccount(String account) {
+        List<RevealedRow> rows = new ArrayList<>();
+        int shard = client.cluster().shardOf(account);
+        String url = Urls.accountRows(trusted.auction(), account);
+        return Futures.map(
+                Paging.each(
+                        new Replies.Place(0, 0),
+                        from -> credential.show(
+                                client,
+                                Call.get(url + "?lot=" + from.lot() + "&page=" + from.page()),
+                                call -> new Inquiry<>(client, shard, call, reply -> reply.as(Replies.AccountRows.class))
+                                        .lasting(_ -> true)
+                                        .agreed()),
+                        reply -> rows.addAll(reply.rows()),
+                        Replies.AccountRows::next),
+                _ -> rows);
+    }
+
+    /** One shard's rows of these lots, as verified pages. */
     CompletableFuture<Void> pages(int shard, int firstLot, int lastLot, Consumer<List<ProvedPage>> sink) {
         return Paging.each(
                 new Replies.Place(firstLot, 0),

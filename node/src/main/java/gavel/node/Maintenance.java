@@ -10,6 +10,7 @@ import gavel.node.store.Archive;
 import gavel.node.store.DataFolder;
 import gavel.node.store.StoreAccess;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Presence;
 import gavel.protocol.ledger.Auction;
@@ -61,14 +62,23 @@ public final class Maintenance implements AutoCloseable {
         if (!isWhole(auction)) {
             throw new IOException(unready("does not hold all of " + auction.name()));
         }
-        Path file = shelf.resolve("%s-%s-validator-%d-shard-%d.zip"
-                .formatted(auction.name(), auction.id().toString().substring(0, 12), self.validator(), self.shard()));
+        Path file = file(auction, shelf);
         // Stores differ in what they have of a cancelled auction beyond its receipts, so its file only ever grows.
         if (auction.stage() == Stage.CANCELLED && Presence.exists(file)) {
             archive.addLacking(file, auction.id());
         }
-        archive.moveOut(auction.id(), auction.name(), file);
+        archive.moveOut(auction.id(), auction.name(), file, needsRows(auction));
         return file;
+    }
+
+    /** Fetches the rows that name winners from {@code shelf}, where 4.0.0 or a new disk has left the store without them. */
+    public void regainWinners(Path shelf) throws IOException {
+        for (Ended auction : ledger().ended()) {
+            Path file = file(auction, shelf);
+            if (archive.hasTakenRows(auction.id()) && Presence.exists(file) && needsRows(auction)) {
+                archive.copyRowsIn(file, auction.id());
+            }
+        }
     }
 
     public Archive.Manifest restore(Path file) throws IOException {
@@ -96,6 +106,20 @@ public final class Maintenance implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private Path file(Ended auction, Path shelf) {
+        return shelf.resolve("%s-%s-validator-%d-shard-%d.zip"
+                .formatted(auction.name(), auction.id().toString().substring(0, 12), self.validator(), self.shard()));
+    }
+
+    /** Only the rows say who won a divisible lot. */
+    private boolean needsRows(Ended auction) {
+        return auction.stage() == Stage.SETTLED
+                && new LogArchive(store)
+                        .listing(auction.id())
+                        .map(Listing::hasDivisibleLots)
+                        .orElse(true);
     }
 
     private Ledger ledger() {

@@ -26,7 +26,7 @@ final class Archives {
             name = "archive",
             description = {
                 "Move the bids, shares and revealed rows of ended auctions to one file each. The process may be running.",
-                "Their listings and results stay, and are still served."
+                "Their listings and results stay, and so do the rows of auctions with divisible lots."
             },
             footer = "  gavel validator archive /etc/gavel/validator-0.json --to /mnt/archive --keep 30")
     static final class MoveOut extends Action {
@@ -58,6 +58,7 @@ final class Archives {
                         bar.step();
                     }
                     store.compact();
+                    store.regainWinners(folder);
                     bar.step();
                 }
             }

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives beside damage and refills that were cut short. All three stores have archived monday and hold tuesday. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -140,20 +139,37 @@ class ArchivesTest {
         assertThat(file).hasBinaryContent(own);
     }
 
-    @Test
-    @ExpectedToFail(value = "only the rows name the winners of a divisible lot", withExceptions = AssertionError.class)
-    void whoWasChargedForMegawattsIsStillToldOnceTheyAreArchived() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"public", "confidential"})
+    void whoWasChargedForMegawattsIsStillToldOnceTheyAreArchived(String disclosure) throws Exception {
         admin.start(CONFIGS);
-        Files.writeString(folder.resolve("lots.csv"), "lot,quantity,deposit\ncable,100,20\n");
-        admin.ok("exchange list @lots.csv --name power --close +1h" + ReleasesTest.EXCHANGE);
+        Files.writeString(folder.resolve("lots.csv"), "lot,quantity,deposit,reserve\ncable,100,20,0.20\n");
+        admin.ok("exchange list @lots.csv --name power --close +1h --disclosure " + disclosure + ReleasesTest.EXCHANGE);
         admin.ok("bid place cable 1 --quantity 5 --auction power" + ReleasesTest.ANNA);
         admin.restartAt(Instant.now().plus(Duration.ofHours(2)), CONFIGS);
-        String settlement = "exchange settlement --csv --auction power" + CLUSTER;
-        String before = admin.ok(settlement);
+        String settlement = "exchange settlement --csv --auction power" + ReleasesTest.EXCHANGE;
+        String winnings = "account winnings --csv --auction power" + ReleasesTest.ANNA;
+        String before = admin.ok(settlement) + admin.ok(winnings);
+        assertThat(before).contains("anna,1,1.00", "cable");
         for (String config : CONFIGS) {
             eventually(() -> assertThat(admin.ok(ARCHIVE + config)).contains("power"));
         }
-        assertThat(admin.gavel(settlement).text()).as("after archiving").isEqualTo(before);
+        Folders.delete(folder.resolve("anna/auctions"));
+        assertThat(admin.ok(settlement) + admin.ok(winnings)).isEqualTo(before);
+
+        // As 4.0.0 leaves a store.
+        admin.stop(CONFIGS);
+        for (String config : CONFIGS) {
+            store = folder.resolve(config).resolveSibling("data/shard-0/epoch-1");
+            List.of("archived-with-rows", "page", "page-index", "page-root").forEach(this::lose);
+        }
+        admin.restartAt(Instant.now().plus(Duration.ofHours(3)), CONFIGS);
+        admin.refused(settlement, 1, "archived");
+        admin.refused(winnings, 1, "archived");
+        for (String config : CONFIGS) {
+            admin.ok(ARCHIVE + config);
+        }
+        assertThat(admin.ok(settlement) + admin.ok(winnings)).isEqualTo(before);
     }
 
     @Test

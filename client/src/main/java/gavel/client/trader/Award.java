@@ -1,9 +1,15 @@
 package gavel.client.trader;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
+
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -11,7 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.Set;
 
 /**
  * What an account has won on one lot, from the verified result.
@@ -22,6 +28,8 @@ import java.util.stream.Collectors;
  * @param bids those that won, dearest first
  */
 public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money charge, List<Part> bids) {
+    private static final Set<Status> VALID = Set.of(Status.WON, Status.LOST);
+
     /**
      * One winning bid.
      *
@@ -32,39 +40,72 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
 
     /** @param own the account's bids, which on a divisible lot must all have their rows */
     static List<Award> of(String account, Listing listing, List<LotResult> results, List<OwnBid> own) {
-        Map<String, List<OwnBid>> byLot = own.stream().collect(Collectors.groupingBy(OwnBid::lot));
+        Map<String, List<Part>> valid = own.stream()
+                .filter(bid -> bid.status().filter(VALID::contains).isPresent())
+                .collect(groupingBy(
+                        OwnBid::lot,
+                        mapping(
+                                bid -> new Part(
+                                        bid.slot(),
+                                        bid.amount().orElseThrow(),
+                                        bid.quantity(),
+                                        bid.filled(),
+                                        bid.reference()),
+                                toList())));
+        return of(account, listing, results, valid, references(own));
+    }
+
+    /** The same from all of the account's rows. The folder's bids then give only the references. */
+    static List<Award> of(
+            String account, Listing listing, List<LotResult> results, List<RevealedRow> rows, List<OwnBid> stored) {
+        Map<Digest, String> references = references(stored);
+        Map<String, List<Part>> valid = rows.stream()
+                .filter(row -> VALID.contains(row.status()))
+                .collect(groupingBy(
+                        RevealedRow::lot,
+                        mapping(
+                                row -> new Part(
+                                        row.slot(),
+                                        row.amount().orElseThrow(),
+                                        row.megawatts().map(RevealedRow.Megawatts::quantity),
+                                        row.megawatts().map(RevealedRow.Megawatts::filled),
+                                        references.getOrDefault(row.slot(), "")),
+                                toList())));
+        return of(account, listing, results, valid, references);
+    }
+
+    private static Map<Digest, String> references(List<OwnBid> bids) {
+        return bids.stream().collect(toMap(OwnBid::slot, OwnBid::reference, (first, _) -> first));
+    }
+
+    private static List<Award> of(
+            String account,
+            Listing listing,
+            List<LotResult> results,
+            Map<String, List<Part>> valid,
+            Map<Digest, String> references) {
         List<Award> awards = new ArrayList<>();
         for (int position = 0; position < results.size(); position++) {
             Listing.Lot lot = listing.lots().get(position);
             LotResult result = results.get(position);
-            List<OwnBid> bids = byLot.getOrDefault(lot.name(), List.of());
+            List<Part> bids = valid.getOrDefault(lot.name(), List.of());
             (lot.isDivisible()
                             ? result.price().flatMap(price -> share(lot, price, bids))
                             : result.winner()
                                     .filter(offer -> offer.account().equals(account))
-                                    .map(offer -> whole(lot, offer, bids)))
+                                    .map(offer -> whole(lot, offer, references.getOrDefault(offer.slot(), ""))))
                     .ifPresent(awards::add);
         }
         return awards;
     }
 
-    private static Award whole(Listing.Lot lot, Offer offer, List<OwnBid> bids) {
-        String reference = bids.stream()
-                .filter(bid -> bid.slot().equals(offer.slot()))
-                .map(OwnBid::reference)
-                .findFirst()
-                .orElse("");
+    private static Award whole(Listing.Lot lot, Offer offer, String reference) {
         Part bid = new Part(offer.slot(), offer.amount(), Optional.empty(), Optional.empty(), reference);
         return new Award(lot, offer.amount(), 0, 0, offer.amount(), List.of(bid));
     }
 
-    private static Optional<Award> share(Listing.Lot lot, Money price, List<OwnBid> bids) {
+    private static Optional<Award> share(Listing.Lot lot, Money price, List<Part> bids) {
         List<Part> valid = bids.stream()
-                .filter(bid -> bid.status()
-                        .filter(status -> status == Status.WON || status == Status.LOST)
-                        .isPresent())
-                .map(bid ->
-                        new Part(bid.slot(), bid.amount().orElseThrow(), bid.quantity(), bid.filled(), bid.reference()))
                 .sorted(Comparator.comparing(Part::amount).reversed())
                 .toList();
         long askedMw =

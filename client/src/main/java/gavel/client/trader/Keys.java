@@ -56,7 +56,7 @@ final class Keys {
                 working = Optional.of(key.verifyingKey());
                 return answer;
             } catch (ClusterException e) {
-                if (!e.isRefusal()) {
+                if (!e.isRefusal() || e instanceof ClusterException.Archived) {
                     throw e;
                 }
                 refusals.add(e.getMessage());

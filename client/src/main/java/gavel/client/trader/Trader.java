@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Moment;
@@ -10,7 +11,9 @@ import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
+import gavel.protocol.tally.RevealedRow;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.List;
@@ -143,29 +146,39 @@ public final class Trader {
 
     /** What the account won and owes, lot by lot, from the verified result. Divisible lots need a quorum to list its entries. */
     public List<Award> awards(AuctionInfo auction) {
-        return awards(auction, results(auction));
+        return awards(auction, result(auction));
     }
 
     /** The results of the lots in {@link #awards}. */
     public List<LotResult> winnings(AuctionInfo auction) {
-        List<LotResult> results = results(auction);
-        Set<String> won = awards(auction, results).stream()
+        CertifiedResult result = result(auction);
+        Set<String> won = awards(auction, result).stream()
                 .map(award -> award.lot().name())
                 .collect(Collectors.toSet());
-        return results.stream().filter(lot -> won.contains(lot.lot())).toList();
+        return result.result().lots().stream()
+                .filter(lot -> won.contains(lot.lot()))
+                .toList();
     }
 
-    private List<LotResult> results(AuctionInfo auction) {
-        return Futures.await(client.reader().result(auction.id())).result().lots();
+    private CertifiedResult result(AuctionInfo auction) {
+        return Futures.await(client.reader().result(auction.id()));
     }
 
-    private List<Award> awards(AuctionInfo auction, List<LotResult> results) {
+    private List<Award> awards(AuctionInfo auction, CertifiedResult result) {
         Listing listing = bids(auction).listing();
-        // Rows are asked for only once the auction is known to have settled, and the caller's word of it may be older.
-        List<OwnBid> own = listing.hasDivisibleLots()
-                ? bids(Futures.await(client.reader().end(auction.id()))).refresh(Progress.NONE)
-                : bids(auction).stored();
-        return Award.of(name(), listing, results, own);
+        List<LotResult> results = result.result().lots();
+        try {
+            // Rows are asked for only once the auction is known to have settled, and the caller's word of it may be
+            // older.
+            List<OwnBid> own = listing.hasDivisibleLots()
+                    ? bids(Futures.await(client.reader().end(auction.id()))).refresh(Progress.NONE)
+                    : bids(auction).stored();
+            return Award.of(name(), listing, results, own);
+        } catch (ClusterException.Archived _) {
+            List<RevealedRow> rows =
+                    keys.withAny(key -> Futures.join(client.reader().rows(result, name(), key)));
+            return Award.of(name(), listing, results, rows, bids(auction).stored());
+        }
     }
 
     /** Of one that the catalogue has heard of. */

@@ -12,14 +12,31 @@ public final class Archived {
     /** The value is false for a cancelled auction that only counts as archived until peers can give it. */
     public static final Table<Boolean> TABLE = new Table<>("archived", Boolean.class);
 
+    /** Those of them whose rows are still here, since nothing else names the winners of a divisible lot. */
+    public static final Table<Boolean> WITH_ROWS = new Table<>("archived-with-rows", Boolean.class);
+
+    /** What a read needs of an auction. */
+    public enum Part {
+        /** The sealed bids and their shares. */
+        BIDS,
+        ROWS
+    }
+
     private Archived() {}
 
     public static boolean has(Store store, Digest auction) {
         return TABLE.get(store, auction).isPresent();
     }
 
+    public static boolean has(Store store, Digest auction, Part part) {
+        return has(store, auction)
+                && (part == Part.BIDS || WITH_ROWS.get(store, auction).isEmpty());
+    }
+
     /** For a read that concludes something from what it does not find. It is empty if part of the auction may have been away. */
-    public static <T> Optional<T> unless(Store store, Digest auction, Supplier<T> read) {
-        return has(store, auction) ? Optional.empty() : Optional.of(read.get()).filter(_ -> !has(store, auction));
+    public static <T> Optional<T> unless(Store store, Digest auction, Part part, Supplier<T> read) {
+        return has(store, auction, part)
+                ? Optional.empty()
+                : Optional.of(read.get()).filter(_ -> !has(store, auction, part));
     }
 }

@@ -168,7 +168,11 @@ public final class CancelledAuctions {
                 .afterSync(() -> self.host()
                         .work(
                                 Host.Priority.BACKGROUND,
-                                () -> Archived.unless(self.store(), auction, () -> CancelledLanes.tips(cluster, disk))
+                                () -> Archived.unless(
+                                                self.store(),
+                                                auction,
+                                                Archived.Part.BIDS,
+                                                () -> CancelledLanes.tips(cluster, disk))
                                         .orElseGet(() -> new LastTips(auction, Optional.empty(), List.of())),
                                 tips -> {
                                     serving.clear(sender);

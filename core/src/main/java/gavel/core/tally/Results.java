@@ -37,6 +37,9 @@ public final class Results {
     /** The most pages in one answer: about 2 MB. */
     public static final int MAX_PAGES = 320;
 
+    /** The names of the tables that hold rows. */
+    public static final Set<String> ROW_TABLES = StoredRows.TABLES;
+
     private static final int CACHED_RESULTS = 8;
     private static final Table<CertifiedResult> RESULTS = new Table<>("result", CertifiedResult.class);
 
@@ -117,6 +120,7 @@ public final class Results {
         return Archived.unless(
                         self.store(),
                         auction,
+                        Archived.Part.ROWS,
                         () -> published(auction)
                                 .flatMap(published -> rows(published).map(rows -> reader.apply(published, rows))))
                 .orElseGet(Optional::empty);

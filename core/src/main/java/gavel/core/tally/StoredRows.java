@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
@@ -25,6 +26,8 @@ record StoredRows(Store store, Digest auction, Digest root) implements Rows {
 
     /** Written last, so all the rest is there if this is. */
     private static final Table<Digest> ROOTS = new Table<>("page-root", Digest.class);
+
+    static final Set<String> TABLES = Set.of(PAGES.name(), INDEX.name(), ROOTS.name());
 
     private static final int BUCKET_BITS = 10;
     private static final int NUMBER_BITS = 24;

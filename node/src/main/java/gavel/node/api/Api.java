@@ -76,6 +76,10 @@ public final class Api implements AutoCloseable {
                 get(AUCTION + "/lots/:lot/bulletin", results::bulletin).openTo(ANYONE),
                 get(AUCTION + "/result", results::result).openTo(ANYONE),
                 get(AUCTION + "/rows", results::rows).openTo(AUDITOR),
+                get(
+                                AUCTION + "/accounts/:account/rows",
+                                request -> access.viewer(request, maySee -> results.accountRows(request, maySee)))
+                        .openTo(OWNER),
                 get(AUCTION + "/end", audit::end).openTo(ANYONE),
                 get(AUCTION + "/batches", audit::batches).openTo(AUDITOR),
                 get(AUCTION + "/chunks/:chunk", audit::opening).openTo(AUDITOR),

@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import static gavel.core.host.Archived.Part.BIDS;
+
 import gavel.client.Imports;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.LogArchive;
@@ -143,6 +145,7 @@ final class AuditRoutes {
         backend.inBulk(
                 request,
                 auction,
+                BIDS,
                 () -> reply(
                         request,
                         backend.validator().results().published(auction).flatMap(_ -> value.get())));

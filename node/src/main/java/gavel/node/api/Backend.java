@@ -167,11 +167,11 @@ final class Backend implements AutoCloseable {
     }
 
     /** For a large read of an auction's bids, shares or rows. */
-    void inBulk(Request request, Digest auction, Runnable step) {
+    void inBulk(Request request, Digest auction, Archived.Part part, Runnable step) {
         boolean stranger = request.caller().isUnknown();
         onReader(stranger ? strangersBulk : bulk, request, () -> {
             long startNs = System.nanoTime();
-            requireUnarchived(auction);
+            requireUnarchived(auction, part);
             step.run();
             if (stranger) {
                 restWhileCloseIsNear(RESTS_PER_STRANGERS_WORK * (System.nanoTime() - startNs));
@@ -179,14 +179,14 @@ final class Backend implements AutoCloseable {
         });
     }
 
-    /** Throws if the administrator has moved the auction's bids, shares and rows away. It reads the store. */
-    void requireUnarchived(Digest auction) {
-        var _ = unlessArchived(auction, () -> true);
+    /** Throws if the administrator has moved that part of the auction away. It reads the store. */
+    void requireUnarchived(Digest auction, Archived.Part part) {
+        var _ = unlessArchived(auction, part, () -> true);
     }
 
     /** The same, also if that happens during {@code read}. */
-    <T> T unlessArchived(Digest auction, Supplier<T> read) {
-        return Archived.unless(validator.self().store(), auction, read)
+    <T> T unlessArchived(Digest auction, Archived.Part part, Supplier<T> read) {
+        return Archived.unless(validator.self().store(), auction, part, read)
                 .orElseThrow(() -> new Problem(
                         Problem.Kind.ARCHIVED, "its bids are archived; an administrator can bring them back"));
     }

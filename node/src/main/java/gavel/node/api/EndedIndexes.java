@@ -90,7 +90,7 @@ final class EndedIndexes {
         LaneStore disk = new LaneStore(store, auction);
         EntryIndex index = new EntryIndex(disk, shard, into);
         into.index = new SoftReference<>(index);
-        return Archived.unless(store, auction, () -> {
+        return Archived.unless(store, auction, Archived.Part.BIDS, () -> {
                     disk.scanBatches(batch -> index.add(new Held(batch, batch.id())));
                     return index;
                 })

@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import static gavel.core.host.Archived.Part.ROWS;
+
 import gavel.core.tally.OtherShards.Finding;
 import gavel.core.tally.Results;
 import gavel.node.net.FairQueue;
@@ -48,7 +50,7 @@ final class FateRoute {
         boolean grouped = request.number("grouped", 1).orElse(0) == 1;
         boolean isTheirShard = named.isPresent() || shards == 1;
         Runnable look = () -> {
-            backend.requireUnarchived(auction);
+            backend.requireUnarchived(auction, ROWS);
             if (backend.validator().results().load(auction).isEmpty()) {
                 reply(request, Collections.nCopies(slots.size(), new SlotFate.Unknown()));
             } else {
@@ -85,7 +87,8 @@ final class FateRoute {
             }
         };
         // Readers of other auctions may have displaced the result by now.
-        backend.slowly(request, () -> ifResultIsAtHand(auction, step, () -> backend.inBulk(request, auction, step)));
+        backend.slowly(
+                request, () -> ifResultIsAtHand(auction, step, () -> backend.inBulk(request, auction, ROWS, step)));
     }
 
     private void search(Request request, List<Digest> absent, Supplier<List<SlotFate>> read) {
@@ -109,7 +112,7 @@ final class FateRoute {
     }
 
     private List<SlotFate> fates(Digest auction, List<Digest> slots, boolean grouped, Predicate<String> maySee) {
-        backend.requireUnarchived(auction);
+        backend.requireUnarchived(auction, ROWS);
         Results results = backend.validator().results();
         List<SlotFate> fates = grouped
                 ? results.fates(auction, slots)

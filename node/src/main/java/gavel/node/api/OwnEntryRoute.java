@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import static gavel.core.host.Archived.Part.BIDS;
+
 import gavel.core.host.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
@@ -117,7 +119,7 @@ final class OwnEntryRoute {
         CurrentLedger.read(backend, request, () -> {
             objection(asked).ifPresent(problem -> {
                 // No other key would help then.
-                backend.requireUnarchived(asked.auction());
+                backend.requireUnarchived(asked.auction(), BIDS);
                 throw problem;
             });
             grant(request, asked);
@@ -204,7 +206,7 @@ final class OwnEntryRoute {
                 () -> endedThread.reply(
                         request,
                         granted.account(),
-                        () -> backend.unlessArchived(auction.id(), () -> answer(granted, index.get()))));
+                        () -> backend.unlessArchived(auction.id(), BIDS, () -> answer(granted, index.get()))));
     }
 
     private Replies.OwnEntries answer(Granted granted, EntryIndex index) {

@@ -1,8 +1,12 @@
 package gavel.node.api;
 
+import static gavel.core.host.Archived.Part.BIDS;
+import static gavel.core.host.Archived.Part.ROWS;
+
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.node.watch.Overload;
+import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
@@ -17,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Results and revealed rows. A reader may wait here for a result, which costs nothing until there is one. */
 final class ResultRoutes {
@@ -65,7 +70,7 @@ final class ResultRoutes {
         var lastLot = request.number("lastLot", Integer.MAX_VALUE);
         await(
                 request,
-                published -> backend.inBulk(request, published.result().auction(), () -> {
+                published -> backend.inBulk(request, published.result().auction(), ROWS, () -> {
                     int last = lastLot.orElse(published.lots() - 1);
                     int highest = Math.max(lot, last);
                     // An export reads on into the bulletins.
@@ -73,6 +78,27 @@ final class ResultRoutes {
                         throw noSuchLot(published);
                     }
                     replyWithPages(request, lot, page, last);
+                }));
+    }
+
+    /** It reads every account's rows for this, so it is for an auction whose entries are archived. */
+    void accountRows(Request request, Predicate<String> maySee) {
+        String account = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        backend.requireHere(account);
+        if (!maySee.test(account)) {
+            throw new Problem(Problem.Kind.FORBIDDEN, "those are another account's rows");
+        }
+        int lot = request.position("lot");
+        int page = request.position("page");
+        await(
+                request,
+                published -> backend.inBulk(request, request.auction(), ROWS, () -> {
+                    int lastLot = published.lots() - 1;
+                    results.pages(request.auction(), lot, page, lastLot, Limits.PAGES)
+                            .map(pages -> Replies.AccountRows.among(
+                                    run(pages, lastLot), published.result().result(), account))
+                            .map(request::encode)
+                            .ifPresentOrElse(request::replyEncoded, request::replyNotYet);
                 }));
     }
 
@@ -84,7 +110,7 @@ final class ResultRoutes {
         }
         await(
                 request,
-                published -> backend.inBulk(request, published.result().auction(), () -> {
+                published -> backend.inBulk(request, published.result().auction(), ROWS, () -> {
                     int pagesLot = Bulletin.pagesLot(published.lot(checked(lot, published)));
                     replyWithPages(request, pagesLot, page, pagesLot);
                 }));
@@ -98,6 +124,7 @@ final class ResultRoutes {
                 published -> backend.inBulk(
                         request,
                         published.result().auction(),
+                        BIDS,
                         () -> backend.validator()
                                 .shares()
                                 .lot(published.result().auction(), checked(lot, published), page)

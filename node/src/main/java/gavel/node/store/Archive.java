@@ -3,6 +3,7 @@ package gavel.node.store;
 import gavel.core.host.Archived;
 import gavel.core.host.Table;
 import gavel.core.refill.Refill;
+import gavel.core.tally.Results;
 import gavel.node.store.Database.Change;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
@@ -40,12 +41,13 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Moves an ended auction's bids, shares and rows between a store and a zip file, which has one entry for each key and
- * then a manifest. The listing and the result stay, so the process still serves them.
+ * then a manifest. The listing, the result and any rows that name its winners stay, so the process still serves them.
  */
 public final class Archive {
     private static final FileFormat<Manifest> MANIFEST = new FileFormat<>("archive", 1, Manifest.class, false);
     private static final String MANIFEST_ENTRY = "manifest.json";
-    private static final Set<String> STAYING = Set.of("log-listing", "result", Archived.TABLE.name());
+    private static final Set<String> STAYING =
+            Set.of("log-listing", "result", Archived.TABLE.name(), Archived.WITH_ROWS.name());
     /** Names the auction that is half way back, if any. */
     private static final byte[] RETURNING_KEY = "returning".getBytes(StandardCharsets.US_ASCII);
 
@@ -66,8 +68,12 @@ public final class Archive {
         return database.get(Archived.TABLE.key(auction)).isPresent();
     }
 
+    public boolean hasTakenRows(Digest auction) {
+        return Archived.has(database, auction, Archived.Part.ROWS);
+    }
+
     /** Deletes nothing until the file is durable and has been read back. The store must hold all of the auction. */
-    public Manifest moveOut(Digest auction, String name, Path file) throws IOException {
+    public Manifest moveOut(Digest auction, String name, Path file, boolean rowsStay) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".part");
         // A file that is there already is what a crash before the deletion left, or an earlier move.
         if (Presence.exists(file)) {
@@ -80,7 +86,10 @@ public final class Archive {
             Manifest manifest = read(draft, (_, _) -> {});
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.syncFolder(DurableFiles.parent(file));
-            List<Change> changes = deletions(auction);
+            List<Change> changes = deletions(auction, rowsStay);
+            if (rowsStay) {
+                changes.add(new Database.Put(Archived.WITH_ROWS.key(auction), Wire.encode(true)));
+            }
             changes.add(new Database.Put(Archived.TABLE.key(auction), Wire.encode(true)));
             database.write(changes, true);
             return manifest;
@@ -107,6 +116,7 @@ public final class Archive {
         database.write(
                 List.of(
                         new Database.Delete(Archived.TABLE.key(auction)),
+                        new Database.Delete(Archived.WITH_ROWS.key(auction)),
                         // It may have been archived before it was whole.
                         new Database.Delete(Refill.CHECKED.key()),
                         new Database.Delete(RETURNING_KEY)),
@@ -117,6 +127,15 @@ public final class Archive {
     public void addLacking(Path file, Digest auction) throws IOException {
         requireOwn(file, auction);
         copyIn(file, key -> database.get(key).isEmpty());
+    }
+
+    /** Gives the store the rows of an auction that stays archived. They are served only once all are there. */
+    public void copyRowsIn(Path file, Digest auction) throws IOException {
+        requireOwn(file, auction);
+        copyIn(file, key -> Results.ROW_TABLES.contains(Wire.decode(String.class, table(key))));
+        if (Results.hasEveryRow(database, auction)) {
+            database.write(List.of(new Database.Put(Archived.WITH_ROWS.key(auction), Wire.encode(true))), true);
+        }
     }
 
     private void requireOwn(Path file, Digest auction) throws IOException {
@@ -147,7 +166,7 @@ public final class Archive {
     void undoPartialReturn() {
         database.get(RETURNING_KEY).map(Digest::fromBytes).ifPresent(auction -> {
             // A running process may since have copied a cancelled auction from its peers.
-            List<Change> changes = holds(auction) ? deletions(auction) : new ArrayList<>();
+            List<Change> changes = holds(auction) ? deletions(auction, !hasTakenRows(auction)) : new ArrayList<>();
             changes.add(new Database.Delete(RETURNING_KEY));
             database.write(changes, true);
         });
@@ -157,7 +176,7 @@ public final class Archive {
         try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 20))) {
             zip.setLevel(Deflater.NO_COMPRESSION);
             long[] entries = {0};
-            for (byte[] prefix : prefixes(auction)) {
+            for (byte[] prefix : prefixes(auction, Set.of())) {
                 database.scan(prefix, (key, value) -> {
                     add(zip, HexFormat.of().formatHex(key), value);
                     entries[0]++;
@@ -216,24 +235,29 @@ public final class Archive {
         }
     }
 
-    private List<Change> deletions(Digest auction) {
-        return new ArrayList<>(
-                prefixes(auction).stream().map(Database.Delete::new).toList());
+    private List<Change> deletions(Digest auction, boolean rowsStay) {
+        return new ArrayList<>(prefixes(auction, rowsStay ? Results.ROW_TABLES : Set.of()).stream()
+                .map(Database.Delete::new)
+                .toList());
     }
 
     /** An auction's tables all have its id as their first part, so the tables need not be listed here. */
-    private List<byte[]> prefixes(Digest auction) {
+    private List<byte[]> prefixes(Digest auction, Set<String> except) {
         List<byte[]> prefixes = new ArrayList<>();
         Optional<byte[]> key = database.firstKey(new byte[0]);
         while (key.isPresent() && key.get()[0] == 0) {
-            byte[] table = Arrays.copyOf(
-                    key.get(), Integer.BYTES + ByteBuffer.wrap(key.get()).getInt());
+            byte[] table = table(key.get());
             String name = Wire.decode(String.class, table);
-            if (!STAYING.contains(name)) {
+            if (!STAYING.contains(name) && !except.contains(name)) {
                 prefixes.add(new Table<>(name, byte[].class).key(auction));
             }
             key = database.firstKey(Database.end(table));
         }
         return prefixes;
+    }
+
+    /** The encoded name that a key begins with. */
+    private static byte[] table(byte[] key) {
+        return Arrays.copyOf(key, Integer.BYTES + ByteBuffer.wrap(key).getInt());
     }
 }

@@ -307,6 +307,25 @@ paths:
             application/vnd.gavel.wire: {}
         "204": {$ref: "#/components/responses/NotYet"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/accounts/{account}/rows:
+    get:
+      operationId: accountRows
+      summary: One account's rows, for an auction whose entries are archived
+      security: [{}, {pass: []}]
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - {name: account, in: path, required: true, description: A name., schema: {type: string}}
+        - {name: lot, in: query, description: The first lot., schema: {type: integer, minimum: 0, default: 0}}
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Those on up to 128 pages. It has no proof, so believe 2q - n validators. If there is a `next`, pass it as `lot` and `page`.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.AccountRows"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/lots/{lot}/bulletin:
     get:
       operationId: bulletin
@@ -1670,6 +1689,12 @@ components:
     Refusal:
       type: string
       enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots]
+    Replies.AccountRows:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/RevealedRow"}}
+        next: {$ref: "#/components/schemas/Replies.Place"}
     Replies.Auctions:
       type: object
       required: [auctions]
@@ -1789,6 +1814,25 @@ components:
         auction: {$ref: "#/components/schemas/Digest"}
         revealed: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         lots: {type: array, items: {$ref: "#/components/schemas/LotResult"}}
+    RevealedRow:
+      type: object
+      required: [lot, slot, account, deposit, rank, status]
+      properties:
+        lot: {type: string}
+        slot: {$ref: "#/components/schemas/Digest"}
+        account: {type: string}
+        amount: {$ref: "#/components/schemas/Money"}
+        deposit: {$ref: "#/components/schemas/Money"}
+        rank: {$ref: "#/components/schemas/Rank"}
+        replaces: {$ref: "#/components/schemas/Digest"}
+        megawatts: {$ref: "#/components/schemas/RevealedRow.Megawatts"}
+        status: {$ref: "#/components/schemas/tally.Status"}
+    RevealedRow.Megawatts:
+      type: object
+      required: [quantity, filled]
+      properties:
+        quantity: {type: integer}
+        filled: {type: integer}
     Roster:
       type: object
       required: [name, epoch, threshold, shards, exchange, members]
@@ -1947,3 +1991,6 @@ components:
         timeNs: {type: string, pattern: '^-?[0-9]+$'}
         boots: {$ref: "#/components/schemas/Boots"}
         signature: {$ref: "#/components/schemas/Signature"}
+    tally.Status:
+      type: string
+      enum: [bad_signature, unfunded, withdrawn, applied, void, unopenable, over_deposit, won, lost, revoked, suspended, incomplete, lot_withdrawn]

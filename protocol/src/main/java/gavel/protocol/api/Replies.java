@@ -11,6 +11,8 @@ import gavel.protocol.log.Block;
 import gavel.protocol.log.Commit;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.Result;
+import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -51,6 +53,19 @@ public final class Replies {
     }
 
     public record Pages(List<ProvedPage> pages, Optional<Place> next) {}
+
+    /** One account's rows on a run of pages, with no proof. */
+    public record AccountRows(List<RevealedRow> rows, Optional<Place> next) {
+        public static AccountRows among(Pages run, Result result, String account) {
+            return new AccountRows(
+                    run.pages().stream()
+                            .flatMap(page ->
+                                    page.rows(result.lots().get(page.page().lot())).stream())
+                            .filter(row -> row.account().equals(account))
+                            .toList(),
+                    run.next());
+        }
+    }
 
     /** One for each slot, in the order asked. */
     public record Fates(List<SlotFate> fates) {}

@@ -89,6 +89,10 @@ public final class Urls {
         return auction(auction) + "/result";
     }
 
+    public static String accountRows(Digest auction, String account) {
+        return auction(auction) + "/accounts/" + account + "/rows";
+    }
+
     public static String rows(Digest auction) {
         return auction(auction) + "/rows";
     }
