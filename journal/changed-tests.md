@@ -37,3 +37,8 @@ And no upgrade test bids in the auction that was left open, because every fixtur
 
 Fourteen planted bugs have other seeds. That loosens nothing, because a seed is only tried first: the search, its limit, the symptom and the clean run of the same day are unchanged.
 The other tests of the core differ only in names, and in how entries and orders are made.
+
+## Cancelled listings that stay in the store
+
+`PostponedArchiveTest` expected a cancelled listing with no successor to be archived, which was [the bug](bugs/archived-before-relisting.md). It now expects both to stay.
+`ArchivedCancellationTest` settles a namesake before it archives the cancelled listing, and then checks what it did before.

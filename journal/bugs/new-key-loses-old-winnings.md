@@ -1,9 +1,12 @@
-# After a handover and a revocation, a trader cannot read its old winnings
+# After a handover and a revocation, a trader could not read its old winnings
 
-Found by an independent model tester of the upgrade. It is not fixed.
+Found by an independent model tester of the upgrade.
 
-**How it shows.** For an old confidential auction with a divisible lot, `account winnings` exits with 1 and shows nothing. `bid list` exits with 1 for any old auction. Without the handover the new key reads both.
+**How it showed.** For an old confidential auction with a divisible lot, `account winnings` exited with 1 and showed nothing. `bid list` exited with 1 for any old auction. Without the handover the new key read both.
 
-**Cause.** The old validators now ask the present cluster whether a key is revoked, but not whose a new key is. So they refuse the old key as revoked, and the new one as unknown.
+**Cause.** The old validators asked the present cluster whether a key was revoked, but not whose a new key was. So they refused the old key as revoked, and the new one as unknown.
 
-**Test.** `NewKeyAfterHandoverTest`, which is expected to fail.
+**Fix.** The same answer now gives the first key of the account whose present key this is, and `LaterBars.asOwner` finds the old account by that. It gives no name, since the route needs no pass.
+Anyone can make a key, so a process has at most eight questions about unknown ones under way.
+
+**Test.** `NewKeyAfterHandoverTest`.

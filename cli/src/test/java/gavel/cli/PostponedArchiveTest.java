@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** It stops its cluster. */
 class PostponedArchiveTest extends Market {
     @Test
-    void aCancelledListingStaysWhileTheOneThatTookItsPlaceIsOpen() throws Exception {
+    void aCancelledListingStaysWhileItsNameMayTakeBids() throws Exception {
         open("dropped");
         ok("exchange cancel dropped --reason Fog");
         open("moved");
@@ -24,7 +24,6 @@ class PostponedArchiveTest extends Market {
 
         Path config = cluster.folder().dir().resolve("validator-1/shard-0/config.json");
         assertThat(ok("validator archive %s --to %s --keep 0", config, folder.resolve("archive")))
-                .contains("dropped")
-                .doesNotContain("moved");
+                .contains("Nothing to move");
     }
 }

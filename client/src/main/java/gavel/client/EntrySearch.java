@@ -18,7 +18,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -31,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Finds an account's entries that the caller does not know, and reads the validators' clocks on the way. An entry with a
@@ -275,14 +275,14 @@ final class EntrySearch {
 
     /** One that more validators have given, in the same words, than may lie. */
     private Optional<ClusterException> refusal() {
-        List<String> refusals = failures.stream()
+        return failures.stream()
                 .filter(failure -> failure instanceof ClusterException it && it.isRefusal())
-                .map(failure -> String.valueOf(failure.getMessage()))
-                .toList();
-        return refusals.stream()
-                .filter(words -> Collections.frequency(refusals, words) >= cluster.overlap())
-                .findFirst()
-                .map(words -> new ClusterException(true, words));
+                .collect(Collectors.groupingBy(failure -> String.valueOf(failure.getMessage())))
+                .values()
+                .stream()
+                .filter(alike -> alike.size() >= cluster.overlap())
+                .map(alike -> (ClusterException) alike.getFirst())
+                .findFirst();
     }
 
     private static Duration shorter(Duration one, Duration other) {

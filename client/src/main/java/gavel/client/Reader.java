@@ -138,9 +138,8 @@ public final class Reader {
     }
 
     /** Whether the exchange has revoked this key, or suspended its account. */
-    public CompletableFuture<Boolean> isBarred(VerifyingKey key) {
-        return Futures.map(
-                ask(0, Call.get(Urls.barredKey(key)), Replies.BarredKey.class).agreed(), Replies.BarredKey::barred);
+    public CompletableFuture<Replies.BarredKey> barredKey(VerifyingKey key) {
+        return ask(0, Call.get(Urls.barredKey(key)), Replies.BarredKey.class).agreed();
     }
 
     /** The certified checkpoint that ends the log, if this validator has it. */

@@ -13,7 +13,6 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Presence;
-import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A process's store, for moving auctions to an archive and back. */
 public final class Maintenance implements AutoCloseable {
@@ -45,14 +43,21 @@ public final class Maintenance implements AutoCloseable {
         this.archive = new Archive(store, DataFolder.Owner.of(cluster, self));
     }
 
-    /** The auctions that have ended and are not archived, oldest first. It leaves out those that traders still need. */
+    /**
+     * The auctions that have ended and are not archived, oldest first. It leaves out a cancelled listing whose name may still take
+     * bids here, since traders carry its bids and withdrawals over.
+     */
     public List<Ended> archivable() {
         Ledger ledger = ledger();
-        Set<Ended> needed = ledger.unsettled().stream()
-                .flatMap(auction -> postponedTo(auction, ledger))
+        Set<String> settled = ledger.ended().stream()
+                .filter(ended -> ended.stage() == Stage.SETTLED)
+                .map(Ended::name)
                 .collect(Collectors.toSet());
         return ledger.ended().stream()
-                .filter(ended -> !archive.holds(ended.id()) && !needed.contains(ended))
+                .filter(ended -> !archive.holds(ended.id()))
+                .filter(ended -> settled.contains(ended.name())
+                        || !ledger.hadLines(ended)
+                        || ledger.successor().isPresent())
                 .toList();
     }
 
@@ -124,13 +129,6 @@ public final class Maintenance implements AutoCloseable {
 
     private Ledger ledger() {
         return new LogArchive(store).ledger(cluster);
-    }
-
-    /** The cancelled listings whose bids and withdrawals traders carry over into this one. */
-    private static Stream<Ended> postponedTo(Auction auction, Ledger ledger) {
-        return ledger.ended().reversed().stream()
-                .filter(ended -> ended.name().equals(auction.listing().name()))
-                .takeWhile(ended -> ended.stage() == Stage.CANCELLED && ledger.hadLines(ended));
     }
 
     /** Whether the store has all of an ended auction, which one that is still refilling may not. */

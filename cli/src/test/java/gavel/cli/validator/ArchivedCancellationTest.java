@@ -6,20 +6,21 @@ import static gavel.cli.validator.ReleasesTest.CONFIGS;
 import static gavel.cli.validator.ReleasesTest.EXCHANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.file.Json;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Every validator has archived the cancelled auction friday. */
+/** Every validator has been told to archive everything, after the auction friday was cancelled. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ArchivedCancellationTest {
     private static final String ARCHIVE = "validator archive --to @shelf --keep 0 @";
@@ -30,6 +31,9 @@ class ArchivedCancellationTest {
 
     private Administrator admin;
 
+    /** How the names of its archives begin. */
+    private String cancelled;
+
     @BeforeEach
     void cancelAndArchive() throws Exception {
         Folders.copy(ReleasesTest.RELEASES.resolve("4.0.0"), folder);
@@ -37,10 +41,16 @@ class ArchivedCancellationTest {
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,20\n");
         admin = new Administrator(folder);
         admin.start(CONFIGS);
-        admin.ok(LIST + "+1h");
+        String id = Json.mapper()
+                .readTree(admin.ok(LIST + "+1h --json"))
+                .required("auction")
+                .asText();
+        cancelled = "friday-" + id.substring(0, 12);
         admin.ok("exchange cancel friday --reason storm" + EXCHANGE);
+        // A start catches up with the log, and stores it.
+        admin.restartAt(Instant.now(), CONFIGS);
         for (String config : CONFIGS) {
-            eventually(() -> assertThat(admin.ok(ARCHIVE + config)).contains("friday"));
+            admin.ok(ARCHIVE + config);
         }
     }
 
@@ -50,7 +60,6 @@ class ArchivedCancellationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a bid needs a read of the archived listing", withExceptions = AssertionError.class)
     void itsNameCanBeListedAndBidInAgain() {
         admin.ok(LIST + "+2h");
         admin.ok("bid place north 5 --auction friday" + ANNA);
@@ -58,17 +67,22 @@ class ArchivedCancellationTest {
 
     @Test
     void aNewDiskThatGotItBackFromItsFileCanArchiveItAgain() throws Exception {
+        admin.ok(LIST + "+5s");
+        admin.ok("auction results --wait --auction friday" + ReleasesTest.CLUSTER);
+        for (String config : CONFIGS) {
+            eventually(() -> assertThat(admin.ok(ARCHIVE + config)).contains(cancelled));
+        }
         admin.stop(CONFIGS[0]);
         Folders.delete(folder.resolve("1/validator-1/data"));
         admin.start(CONFIGS[0]);
         admin.ok("validator unarchive @" + CONFIGS[0] + " " + firstValidatorsFile());
 
-        assertThat(admin.ok(ARCHIVE + CONFIGS[0])).contains("friday");
+        assertThat(admin.ok(ARCHIVE + CONFIGS[0])).contains(cancelled);
     }
 
     private Path firstValidatorsFile() throws IOException {
         return Folders.walk(folder.resolve("shelf")).stream()
-                .filter(path -> path.getFileName().toString().matches("friday-.*-validator-1-.*"))
+                .filter(path -> path.getFileName().toString().matches(cancelled + "-validator-1-.*"))
                 .findFirst()
                 .orElseThrow();
     }

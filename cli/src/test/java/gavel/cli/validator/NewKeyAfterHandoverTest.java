@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revocation shuts the thief out of the old cluster, and must not shut out the trader too. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -21,7 +20,6 @@ class NewKeyAfterHandoverTest {
     private static final String TRADER = " --account @anna --auction monday" + CLUSTER;
 
     @Test
-    @ExpectedToFail(value = "the old cluster knows only the revoked key", withExceptions = AssertionError.class)
     void theTraderStillReadsWhatAnOldAuctionChargedIt(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String exchange = admin.ok("exchange create-key @exchange.key").strip();

@@ -81,17 +81,13 @@ final class Access {
                                 step.accept(_ -> true);
                                 return;
                             }
-                            refuse(KeyRights.objection(backend.ledger(), request.auction(), pass.key()));
-                            String own = backend.ledger()
-                                    .account(pass.key())
-                                    .orElseThrow()
-                                    .name();
                             // A row with no name has no amount either. It may be the reader's, under a key that this
                             // auction does not take.
-                            laterBars.unlessBarred(
+                            laterBars.asOwner(
                                     request,
                                     pass.key(),
-                                    () -> step.accept(account -> account.equals(own) || account.isEmpty()));
+                                    KeyRights.objection(backend.ledger(), request.auction(), pass.key()),
+                                    own -> step.accept(account -> account.equals(own.name()) || account.isEmpty()));
                         })));
     }
 
@@ -126,7 +122,7 @@ final class Access {
                         return;
                     }
                     refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
-                    laterBars.unlessBarred(request, pass.key(), step);
+                    laterBars.asOwner(request, pass.key(), Optional.empty(), _ -> step.run());
                 }));
     }
 

@@ -10,7 +10,6 @@ import gavel.protocol.Names;
 import gavel.protocol.api.Replies;
 import gavel.protocol.lane.BatchId;
 import gavel.protocol.lane.LaneId;
-import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
@@ -88,14 +87,7 @@ final class AuditRoutes {
 
     void barredKey(Request request) {
         VerifyingKey key = Request.parse("the path", () -> Imports.key(request.path("key")));
-        CurrentLedger.read(
-                backend,
-                request,
-                () -> request.reply(new Replies.BarredKey(backend.ledger().isRevoked(key)
-                        || backend.ledger()
-                                .account(key)
-                                .filter(Account::suspended)
-                                .isPresent())));
+        CurrentLedger.read(backend, request, () -> request.reply(Replies.BarredKey.of(backend.ledger(), key)));
     }
 
     void inheritance(Request request) {

@@ -4,12 +4,19 @@ import gavel.client.Client;
 import gavel.client.Network;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Replies;
+import gavel.protocol.ledger.Account;
+import gavel.protocol.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * A log that was handed over hears of no later revocation or suspension. So before it lets a key read an account's affairs, its
+ * A log that was handed over hears of no later key, revocation or suspension. So before it lets a key read an account's affairs, its
  * process asks the cluster that has the accounts now, as any client would. Thread-safe.
  */
 final class LaterBars implements AutoCloseable {
@@ -19,33 +26,59 @@ final class LaterBars implements AutoCloseable {
     /** Of the successors that are known, in order. */
     private final List<Client> clients = new ArrayList<>();
 
+    /** Anyone can make a key, so few questions about unknown ones go to the present cluster at once. */
+    private final Semaphore strangers = new Semaphore(8);
+
     LaterBars(Backend backend) {
         this.backend = backend;
     }
 
-    /** On the core's thread, where {@code step} runs too. Without an answer the request fails. */
-    void unlessBarred(Request request, VerifyingKey key, Runnable step) {
-        if (backend.ledger().successor().isEmpty()) {
-            step.run();
+    /**
+     * Gives {@code step} the account for which the key may read. Both run on the core's thread. Without an answer the request fails.
+     *
+     * @param objection what this ledger has against the key, which a later key or readmission overrules
+     */
+    void asOwner(Request request, VerifyingKey key, Optional<Problem> objection, Consumer<Account> step) {
+        Ledger ledger = backend.ledger();
+        Supplier<Account> known =
+                () -> ledger.account(key).filter(_ -> objection.isEmpty()).orElseThrow(objection::orElseThrow);
+        boolean isFinal = ledger.isRevoked(key)
+                || objection.filter(it -> it.kind != Problem.Kind.FORBIDDEN).isPresent();
+        if (ledger.successor().isEmpty() || isFinal) {
+            step.accept(known.get());
             return;
         }
+        ask(request, key, objection.isPresent() ? 1 : 0, now -> {
+            if (now.barred()) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "the exchange has revoked this key or suspended its account");
+            }
+            step.accept(now.first().flatMap(ledger::account).orElseGet(known));
+        });
+    }
+
+    private void ask(Request request, VerifyingKey key, int places, Consumer<Replies.BarredKey> step) {
         long height = backend.ledger().height();
         backend.slowly(request, () -> {
-            var _ = isBarred(latest(height), key)
-                    .whenComplete((barred, failure) -> backend.onCore(request, () -> {
-                        if (failure != null) {
-                            throw new Problem(
-                                    Problem.Kind.NOT_READY,
-                                    "it cannot ask the cluster that has taken over whether this key may still read");
-                        }
-                        if (barred) {
-                            throw new Problem(
-                                    Problem.Kind.FORBIDDEN,
-                                    "the exchange has revoked this key or suspended its account");
-                        }
-                        step.run();
-                    }));
+            Client client = latest(height);
+            if (!strangers.tryAcquire(places)) {
+                throw cannotAsk();
+            }
+            var _ = barredKey(client, key).whenComplete((now, failure) -> {
+                strangers.release(places);
+                backend.onCore(request, () -> {
+                    if (failure != null) {
+                        throw cannotAsk();
+                    }
+                    step.accept(now);
+                });
+            });
         });
+    }
+
+    private static Problem cannotAsk() {
+        return new Problem(
+                Problem.Kind.NOT_READY,
+                "it cannot ask the cluster that has taken over whether this key may still read");
     }
 
     @Override
@@ -53,12 +86,12 @@ final class LaterBars implements AutoCloseable {
         networks.forEach(Network::close);
     }
 
-    private CompletableFuture<Boolean> isBarred(Client client, VerifyingKey key) {
-        CompletableFuture<Boolean> there = client.reader().isBarred(key);
+    private CompletableFuture<Replies.BarredKey> barredKey(Client client, VerifyingKey key) {
+        CompletableFuture<Replies.BarredKey> there = client.reader().barredKey(key);
         return client.reader()
                 .handover()
                 .thenComposeAsync(proof -> proof.map(
-                                signed -> isBarred(follow(signed.successor(client.cluster())), key))
+                                signed -> barredKey(follow(signed.successor(client.cluster())), key))
                         .orElse(there));
     }
 

@@ -112,8 +112,10 @@ final class OwnEntryRoute {
     /** On the core's thread. This process may be a block behind an order that the asker has seen confirmed. */
     private void consider(Request request, Asked asked) {
         backend.requireRecovered();
-        if (isUsual(asked)) {
-            grant(request, asked);
+        Runnable asOwner = () -> laterBars.asOwner(
+                request, asked.question().key(), objection(asked), account -> grant(request, asked, account));
+        if (isUsual(asked) || backend.ledger().successor().isPresent()) {
+            asOwner.run();
             return;
         }
         CurrentLedger.read(backend, request, () -> {
@@ -122,7 +124,7 @@ final class OwnEntryRoute {
                 backend.requireUnarchived(asked.auction(), BIDS);
                 throw problem;
             });
-            grant(request, asked);
+            asOwner.run();
         });
     }
 
@@ -151,15 +153,14 @@ final class OwnEntryRoute {
         return backend.ledger().account(asked.question().key()).orElseThrow();
     }
 
-    private void grant(Request request, Asked asked) {
+    private void grant(Request request, Asked asked, Account account) {
         Ledger ledger = backend.ledger();
-        Account account = account(asked);
         backend.requireHere(account.name());
         AuctionKeys keys = ledger.keys(account, asked.auction());
         Optional<Ended> end = ledger.ended(asked.auction());
         if (end.isPresent()) {
             Granted granted = new Granted(asked, account.name(), keys, ledger.hadLines(end.get()));
-            laterBars.unlessBarred(request, asked.question().key(), () -> answerEnded(request, granted, end.get()));
+            answerEnded(request, granted, end.get());
         } else {
             boolean hasLines = ledger.auction(asked.auction()).orElseThrow().hasLines();
             answerLive(request, new Granted(asked, account.name(), keys, hasLines));

@@ -37,7 +37,7 @@ final class Problem extends RuntimeException {
 
     record Body(String type, String title, int status, String detail) {}
 
-    private final Kind kind;
+    final Kind kind;
     private final String detail;
     private final @Nullable Overload overload;
 

@@ -625,7 +625,7 @@ paths:
   /v1/log/barred-keys/{key}:
     get:
       operationId: barredKey
-      summary: Whether a key is revoked or its account suspended, which a cluster that has handed over asks before it lets that key read
+      summary: Whether a key is revoked or its account suspended, and that account's first key, which a cluster that has handed over asks before it lets that key read
       parameters:
         - {name: key, in: path, required: true, description: A public key., schema: {type: string}}
       responses:
@@ -1712,6 +1712,7 @@ components:
       required: [barred]
       properties:
         barred: {type: boolean}
+        first: {$ref: "#/components/schemas/VerifyingKey"}
     Replies.Batches:
       type: object
       required: [batches]

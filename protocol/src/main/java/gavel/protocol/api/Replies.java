@@ -1,7 +1,9 @@
 package gavel.protocol.api;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
+import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.HandoverProof;
@@ -102,8 +104,19 @@ public final class Replies {
     /** Whether a cluster before a handover had an auction of the name asked about. */
     public record InheritedName(boolean used) {}
 
-    /** Whether the key asked about is revoked, or is a suspended account's. */
-    public record BarredKey(boolean barred) {}
+    /**
+     * @param barred whether the key asked about is revoked, or is a suspended account's
+     * @param first if it is an account's present key, that account's first, by which earlier clusters know it
+     */
+    public record BarredKey(boolean barred, Optional<VerifyingKey> first) {
+        public static BarredKey of(Ledger ledger, VerifyingKey key) {
+            Optional<Account> owner = ledger.account(key);
+            return new BarredKey(
+                    ledger.isRevoked(key) || owner.filter(Account::suspended).isPresent(),
+                    owner.filter(account -> account.key().equals(key))
+                            .map(account -> account.keys().getFirst()));
+        }
+    }
 
     /** How many blocks the log has, counting every one that was committed before the request. */
     public record Height(long height) {}
