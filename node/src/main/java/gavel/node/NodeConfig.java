@@ -27,7 +27,7 @@ public record NodeConfig(
 
     public static final FileFormat<NodeConfig> FORMAT = new FileFormat<>("validator", 1, NodeConfig.class, false);
 
-    private static final int METRICS_ABOVE_API = 2_000;
+    public static final int METRICS_ABOVE_API = 2_000;
 
     public NodeConfig {
         metrics.ifPresent(NodeConfig::hostAndPort);

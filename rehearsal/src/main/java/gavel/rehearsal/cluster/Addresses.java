@@ -1,6 +1,7 @@
 package gavel.rehearsal.cluster;
 
 import gavel.core.host.Peer;
+import gavel.node.NodeConfig;
 import gavel.protocol.Roster.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,24 +20,17 @@ public final class Addresses {
     // Below the ports that systems give to outgoing connections, or one of those could take a killed validator's.
     private static final int LOWEST_PORT = 10_000;
     private static final int HIGHEST_PORT = 28_000;
-    // Each cluster keeps its blocks until the JVM ends, so they are small.
-    private static final int BLOCK = 32;
+    // A process's metrics are by default so far above its own port, so every second stretch is left to them.
+    private static final int STRETCH = NodeConfig.METRICS_ABOVE_API;
+    private static final int BLOCK = 40;
+    private static final Queue<Integer> CLAIMED = new ArrayDeque<>();
     private static final List<ServerSocket> GUARDS = new CopyOnWriteArrayList<>();
 
     private Addresses() {}
 
     /** Ports on this machine that nothing listens on now, and that no other rehearsal will take. */
     public static Function<Peer, Endpoint> loopback() {
-        Queue<Integer> free = new ArrayDeque<>();
-        return _ -> {
-            while (free.size() < 2) {
-                int guard = claimBlock();
-                IntStream.range(guard + 1, guard + BLOCK)
-                        .filter(Addresses::isFree)
-                        .forEach(free::add);
-            }
-            return new Endpoint(LOOPBACK, free.remove(), free.remove());
-        };
+        return _ -> new Endpoint(LOOPBACK, nextPort(), nextPort());
     }
 
     /**
@@ -51,12 +45,28 @@ public final class Addresses {
         };
     }
 
+    private static synchronized int nextPort() {
+        while (true) {
+            if (CLAIMED.isEmpty()) {
+                int guard = claimBlock();
+                IntStream.range(guard + 1, guard + BLOCK).forEach(CLAIMED::add);
+            }
+            int port = CLAIMED.remove();
+            if (isFree(port)) {
+                return port;
+            }
+        }
+    }
+
     /** Claims a block by listening on its first port until this JVM ends, and returns that port. */
     private static int claimBlock() {
         int blocks = (HIGHEST_PORT - LOWEST_PORT) / BLOCK;
         int start = new SecureRandom().nextInt(blocks);
         for (int i = 0; i < blocks; i++) {
             int port = LOWEST_PORT + (start + i) % blocks * BLOCK;
+            if ((port - LOWEST_PORT) / STRETCH % 2 == 1) {
+                continue;
+            }
             try {
                 GUARDS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
                 return port;
