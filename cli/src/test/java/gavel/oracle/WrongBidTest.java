@@ -58,9 +58,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a withdrawal by reference ends only the line that it saw",
-            withExceptions = AssertionError.class)
     void aDelayedBookDoesNotUndoALaterWithdrawal() {
         check("""
                 other java> list
@@ -72,9 +69,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a withdrawal by reference ends only the line that it saw",
-            withExceptions = AssertionError.class)
     void aDelayedFileDoesNotUndoALaterWithdrawal() {
         check("""
                 main> list
@@ -85,9 +79,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the tally does not know that two lines have one reference",
-            withExceptions = AssertionError.class)
     void aLateFurtherBidDoesNotStandBesideItsCorrection() {
         check("""
                 main held> add north 90 a
@@ -98,9 +89,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the tally does not know that two lines have one reference",
-            withExceptions = AssertionError.class)
     void aLateFurtherBidDoesNotOutliveTheWithdrawalOfItsReference() {
         check("""
                 main held> add north 90 a
@@ -159,9 +147,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the withdrawal goes to the stored line, and the rest of the file is not sent",
-            withExceptions = AssertionError.class)
     void aWithdrawalEndsTheStandingBidThoughAStoredFileMovesIt() {
         check("""
                 main> place north 30 b
@@ -242,9 +227,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the tally takes an entry with no mark for another bid",
-            withExceptions = AssertionError.class)
     void aProgramThatRepricesALineWithoutAReadKeepsItsReference() {
         check("""
                 main> place north 30 a
@@ -286,9 +268,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the withdrawal lapses, since its bid had ended once before",
-            withExceptions = AssertionError.class)
     void aWithdrawalFromAnOutageEndsAnEarlierStoredBidWithItsReference() {
         check("""
                 main> place north 40 a
@@ -325,9 +304,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the tally does not know that two lines have one reference",
-            withExceptions = AssertionError.class)
     void aLateBookDoesNotDoubleAReferenceThatWasPlacedAfterIt() {
         check("""
                 main held_commit> set north 40 #1, north 90 a #2

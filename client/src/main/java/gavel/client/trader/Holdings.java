@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Scope;
 import gavel.protocol.market.Asks;
 import gavel.protocol.market.CreditLimit;
 import java.math.BigInteger;
@@ -33,6 +32,7 @@ final class Holdings {
     private final Map<String, Long> exposureCents = new HashMap<>();
     private final Set<LineId> unknown = new HashSet<>();
     private final Set<LineId> changed = new HashSet<>();
+    private final Set<String> changedLots = new HashSet<>();
     private BigInteger allCents = BigInteger.ZERO;
 
     Holdings(Words listing) {
@@ -46,8 +46,8 @@ final class Holdings {
             return;
         }
         changed.add(word.id);
-        if (word.sweeps()) {
-            listing.on(word.id.lot()).keySet().forEach(line -> changed.add(new LineId(word.id.lot(), line)));
+        if (word.sweeps() || listing.lines().needsJudging(word.id.lot())) {
+            changedLots.add(word.id.lot());
         }
     }
 
@@ -57,6 +57,8 @@ final class Holdings {
 
     BigInteger cents() {
         boolean hasLimit = listing.hasLimit();
+        changedLots.forEach(lot -> listing.lines().numbers(lot).forEach(line -> changed.add(new LineId(lot, line))));
+        changedLots.clear();
         changed.forEach(id -> hold(depositCents, id, hasLimit ? 0 : depositCents(id)));
         if (hasLimit) {
             changed.forEach(unknown::remove);
@@ -175,7 +177,7 @@ final class Holdings {
         for (Word word : line) {
             if (!word.isVoided() && !word.hasFailed()) {
                 tops.add(word);
-                if (word.isProven() && !(word.scope() instanceof Scope.Conditional)) {
+                if (word.isProven() && !word.mayLapse()) {
                     break;
                 }
             }

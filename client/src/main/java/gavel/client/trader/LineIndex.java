@@ -1,6 +1,11 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LotHistory;
+import gavel.protocol.bid.LotHistory.Fate;
+import gavel.protocol.bid.LotHistory.Said;
+import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,26 +15,65 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Words by lot and line, highest first. A sweep is also put on every other line where it ends a word, so whatever reads a line
- * sees it as a withdrawal there. A conditional change that has lapsed is on no line.
+ * sees it as a withdrawal there. So is {@link Word#asEnding what stands for} a word that ends a bid by its mark. A conditional change
+ * that has lapsed is on no line. {@link LotHistory} decides all of that.
  */
 final class LineIndex {
+    /** What the rules make of a lot. */
+    private record Judged(Map<Line, List<Word>> lines, List<Word> lapsed, List<Word> aside) {}
+
+    /** @param line the first that had the mark */
+    private record Uses(Line line, boolean isOnSeveralLines, boolean isOutsideBooks) {
+        Uses and(Uses other) {
+            return new Uses(line, isOnSeveralLines || !line.equals(other.line), isOutsideBooks || other.isOutsideBooks);
+        }
+    }
+
     private final Comparator<Word> highestFirst;
     private final BiPredicate<Word, Word> binds;
     private final Map<String, Map<Line, List<Word>>> byLot = new LinkedHashMap<>();
     private final List<Word> books = new ArrayList<>();
     private final Map<String, List<Word>> sweepsByLot = new HashMap<>();
     private final Set<String> lotsWithConditions = new HashSet<>();
+    private final Map<String, Map<Long, Uses>> marksByLot = new HashMap<>();
+
+    /** Where a mark may end a bid on another line, or pass to a bid that has none. */
+    private final Set<String> lotsWhereMarksAct = new HashSet<>();
+
+    private final Map<String, Judged> judged = new ConcurrentHashMap<>();
+    private boolean hasMarks;
 
     /** @param binds whether a conditional change, the first word, has to reckon with the second */
     LineIndex(Comparator<Word> lowestFirst, BiPredicate<Word, Word> binds) {
         this.highestFirst = lowestFirst.reversed();
         this.binds = binds;
+    }
+
+    /** Whether it follows the rules in which a mark names a bid. */
+    boolean hasMarks() {
+        return hasMarks;
+    }
+
+    void setHasMarks(boolean has) {
+        hasMarks = has;
+        judged.clear();
+    }
+
+    /** The lines that the lot's words were sealed for. */
+    Set<Line> numbers(String lot) {
+        return byLot.getOrDefault(lot, Map.of()).keySet();
     }
 
     Set<String> lots() {
@@ -51,10 +95,13 @@ final class LineIndex {
     Stream<Word> lapsed() {
         return lotsWithConditions.stream()
                 .sorted()
-                .flatMap(lot -> byLot.getOrDefault(lot, Map.of()).values().stream())
-                .filter(line -> line.getFirst().scope() instanceof Scope.Conditional
-                        && !withoutLapsed(line).contains(line.getFirst()))
-                .map(List::getFirst);
+                .flatMap(lot -> judged(lot).lapsed().stream())
+                .filter(change -> withLapsed(change.id).getFirst().equals(change));
+    }
+
+    /** The withdrawals by mark that are on no line, since another bid has theirs. They count all the same. */
+    List<Word> aside(String lot) {
+        return needsJudging(lot) ? judged(lot).aside() : List.of();
     }
 
     List<Word> withLapsed(LineId id) {
@@ -66,18 +113,26 @@ final class LineIndex {
     }
 
     Map<Line, List<Word>> on(String lot) {
-        Map<Line, List<Word>> lines = byLot.getOrDefault(lot, Map.of());
-        if (!lotsWithConditions.contains(lot)) {
-            return lines;
+        return needsJudging(lot) ? judged(lot).lines() : byLot.getOrDefault(lot, Map.of());
+    }
+
+    /** Whether more than a line's own order and the sweeps can decide what stands on the lot. */
+    boolean needsJudging(String lot) {
+        return lotsWithConditions.contains(lot) || (hasMarks && lotsWhereMarksAct.contains(lot));
+    }
+
+    /** Call it whenever something is learnt of the word. */
+    void touch(Word word) {
+        if (word.isCommit()) {
+            judged.clear();
+        } else {
+            judged.remove(word.id.lot());
         }
-        Map<Line, List<Word>> left = new LinkedHashMap<>(lines);
-        left.replaceAll((_, line) -> withoutLapsed(line));
-        left.values().removeIf(List::isEmpty);
-        return left;
     }
 
     /** Takes a book's commit after its members. */
     void add(Word word) {
+        touch(word);
         if (word.isCommit()) {
             books.add(word);
             byLot.values().forEach(lines -> lines.values().forEach(line -> sweep(line, word)));
@@ -87,6 +142,7 @@ final class LineIndex {
         Map<Line, List<Word>> lines = byLot.computeIfAbsent(lot, _ -> new LinkedHashMap<>(2));
         List<Word> line = lines.computeIfAbsent(word.id.line(), _ -> new ArrayList<>(1));
         insert(line, word);
+        noteMark(word);
         if (lowestDated(line).equals(word)) {
             sweeps(lot).forEach(sweep -> sweep(line, sweep));
         }
@@ -100,6 +156,7 @@ final class LineIndex {
 
     /** Not for a commit. */
     void remove(Word word) {
+        touch(word);
         String lot = word.id.lot();
         Map<Line, List<Word>> lines = byLot.getOrDefault(lot, new HashMap<>());
         sweepsByLot.getOrDefault(lot, new ArrayList<>()).remove(word);
@@ -116,10 +173,8 @@ final class LineIndex {
 
     private void sweep(List<Word> line, Word sweep) {
         if (line.stream().noneMatch(sweep::isInSetOf)
-                && lowestDated(line).precedence.revision() > 0
-                && sweep.precedence
-                        .date()
-                        .overrides(lowestDated(line).precedence.date())) {
+                && LotHistory.sweeps(
+                        sweep.precedence.date(), lowestDated(line).precedence.date())) {
             insert(line, sweep);
         }
     }
@@ -143,42 +198,103 @@ final class LineIndex {
         }
     }
 
-    private List<Word> withoutLapsed(List<Word> line) {
+    private void noteMark(Word word) {
+        if (word.sealedMark == Entries.NO_MARK && (word.isWithdrawal() || word.isInABook())) {
+            return;
+        }
+        Map<Long, Uses> marks = marksByLot.computeIfAbsent(word.id.lot(), _ -> new HashMap<>(2));
+        Uses uses = marks.merge(word.sealedMark, new Uses(word.id.line(), false, !word.isInABook()), Uses::and);
+        if ((uses.isOnSeveralLines && uses.isOutsideBooks)
+                || (marks.size() > 1 && marks.containsKey(Entries.NO_MARK))) {
+            lotsWhereMarksAct.add(word.id.lot());
+        }
+    }
+
+    private Judged judged(String lot) {
+        return judged.computeIfAbsent(lot, this::judge);
+    }
+
+    private Judged judge(String lot) {
+        List<Fate<Word>> fates = fates(lot, _ -> true);
+        fates.forEach(fate -> fate.entry().mark = fate.mark());
+        // The words in doubt may never arrive, and another may then be the one to end a bid.
+        List<Fate<Word>> ofTheProven =
+                hasMarks && !Stream.concat(words(lot), sweeps(lot)).allMatch(Word::isProven)
+                        ? fates(lot, Word::isProven)
+                        : List.of();
+        Map<Word, Set<Word>> enders = new HashMap<>();
+        Stream.concat(ofTheProven.stream(), fates.stream())
+                .forEach(fate -> fate.endedBy()
+                        .ifPresent(ender -> enders.computeIfAbsent(fate.entry(), _ -> new TreeSet<>(highestFirst))
+                                .add(ender)));
+        Map<Boolean, List<Word>> offByLapse = fates.stream()
+                .filter(fate -> !fate.isOnItsLine())
+                .collect(Collectors.groupingBy(Fate::hasLapsed, Collectors.mapping(Fate::entry, Collectors.toList())));
+        Set<Word> off = offByLapse.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+        Map<Line, List<Word>> lines = new LinkedHashMap<>(byLot.getOrDefault(lot, Map.of()));
+        lines.replaceAll((_, line) -> withEndings(without(off, line), enders));
+        lines.values().removeIf(List::isEmpty);
+        return new Judged(lines, offByLapse.getOrDefault(true, List.of()), offByLapse.getOrDefault(false, List.of()));
+    }
+
+    private List<Fate<Word>> fates(String lot, Predicate<Word> inTheCut) {
+        NavigableMap<Precedence, Said<Word>> sweeps = new TreeMap<>();
+        // Of a sweep's copies, the one that a change is surest to lapse for.
+        sweeps(lot)
+                .filter(inTheCut)
+                .sorted(Comparator.comparing(Word::isProven).thenComparing(highestFirst.reversed()))
+                .forEachOrdered(sweep -> sweeps.put(sweep.precedence.date(), said(sweep)));
+        return LotHistory.judge(
+                words(lot)
+                        .filter(inTheCut)
+                        .sorted(highestFirst.reversed())
+                        .map(LineIndex::said)
+                        .toList(),
+                LotHistory.Sweeps.of(sweeps),
+                hasMarks,
+                (change, other) -> !isCopy(change, other) && binds.test(change, other));
+    }
+
+    private static Said<Word> said(Word word) {
+        return new Said<>(
+                word,
+                word.id.line(),
+                word.precedence.date(),
+                word.isWithdrawal(),
+                word.sealedMark,
+                word.scope(),
+                word.isInABook());
+    }
+
+    /** A copy for a new listing does not lapse for its original. */
+    private static boolean isCopy(Word word, Word other) {
+        return !other.listing.equals(word.listing) && other.scope().equals(word.scope()) && other.saysTheSame(word);
+    }
+
+    private static List<Word> without(Set<Word> off, List<Word> line) {
         List<Word> upwards = new ArrayList<>();
         for (Word word : line.reversed()) {
             // A sweep from elsewhere stays only if a dated word is left for it to end.
             boolean endsAny = !upwards.isEmpty() && upwards.getLast().precedence.revision() > 0;
-            if (!hasLapsed(word, upwards) && (endsAny || word.id.equals(line.getLast().id))) {
+            if (word.id.equals(line.getLast().id) ? !off.contains(word) : endsAny) {
                 upwards.add(word);
             }
         }
         return upwards.reversed();
     }
 
-    private boolean hasLapsed(Word word, List<Word> below) {
-        if (!(word.scope() instanceof Scope.Conditional(long seen, boolean isSuccessor))) {
-            return false;
+    /** An ending lies directly above its bid. It takes that bid's date where its own would put the line out of order. */
+    private static List<Word> withEndings(List<Word> line, Map<Word, Set<Word>> enders) {
+        List<Word> downwards = new ArrayList<>(line.size());
+        for (Word word : line) {
+            for (Word ender : enders.getOrDefault(word, Set.of())) {
+                Precedence date = ender.precedence.date();
+                boolean fits = downwards.isEmpty()
+                        || downwards.getLast().precedence.date().overrides(date);
+                downwards.add(ender.asEnding(fits ? date : word.precedence));
+            }
+            downwards.add(word);
         }
-        Stream<Word> sweeps =
-                sweeps(word.id.lot()).filter(sweep -> below.stream().noneMatch(sweep::isInSetOf));
-        return Stream.concat(below.stream(), sweeps)
-                .filter(other -> other.precedence.revision() > seen && highestFirst.compare(word, other) < 0)
-                // A copy for a new listing does not lapse for its original.
-                .filter(other -> other.listing.equals(word.listing)
-                        || !other.scope().equals(word.scope())
-                        || !other.saysTheSame(word))
-                .anyMatch(
-                        other -> (isSuccessor ? breaks(other, below) : other.isWithdrawal() || other.mark != word.mark)
-                                && binds.test(word, other));
-    }
-
-    /** Whether it is unconditional, and more than a new price. */
-    private static boolean breaks(Word word, List<Word> upwards) {
-        int at = upwards.indexOf(word);
-        return !(word.scope() instanceof Scope.Conditional)
-                && (at <= 0
-                        || word.isWithdrawal()
-                        || upwards.get(at - 1).isWithdrawal()
-                        || upwards.get(at - 1).mark != word.mark);
+        return downwards;
     }
 }

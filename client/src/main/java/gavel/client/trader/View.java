@@ -7,6 +7,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -90,6 +91,11 @@ final class View {
 
     List<Words> listings() {
         return listings;
+    }
+
+    /** Whether a mark names a bid in the present listing. */
+    boolean hasMarks() {
+        return LotHistory.hasMarks(auction.rules());
     }
 
     Words present() {
@@ -376,6 +382,7 @@ final class View {
             }
             LineIndex live = new LineIndex(order(), this::binds);
             LineIndex voided = new LineIndex(order(), this::binds);
+            Stream.of(live, voided).forEach(index -> index.setHasMarks(hasMarks()));
             // The trader was told that a refused word never counts, so a postponement does not bring it back.
             listings.stream()
                     .flatMap(listing -> Stream.concat(listing.lines().words(name), listing.lines().books().stream()))

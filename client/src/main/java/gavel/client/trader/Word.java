@@ -27,7 +27,10 @@ final class Word {
     final LineId id;
     final Precedence precedence;
     final Money deposit;
-    final long mark;
+    final long sealedMark;
+
+    /** The one that it was sealed with, or else the one that {@link LineIndex} found it to take from the bid below it. */
+    long mark;
 
     /** Empty for a withdrawal, and if it cannot be read. */
     Optional<Ask> amount = Optional.empty();
@@ -46,14 +49,36 @@ final class Word {
     /** Present in a member of a set, once it is no longer {@link Sets staged}. */
     private Optional<Word> commit = Optional.empty();
 
+    private Optional<Word> source = Optional.empty();
+
     Word(Words listing, Entries entry, LineId id, Precedence precedence, long mark) {
         this.listing = listing;
         this.slot = precedence.slot();
         this.entry = entry;
         this.id = id;
         this.precedence = precedence;
-        this.deposit = new Money(entry.depositCents(0));
+        this.deposit = precedence.withdrawal() ? Money.ZERO : new Money(entry.depositCents(0));
+        this.sealedMark = mark;
         this.mark = mark;
+    }
+
+    /** Stands for it, as it is known now, on another line where it has ended a bid. It is a withdrawal with this date there. */
+    Word asEnding(Precedence date) {
+        Word ending = new Word(listing, entry, id, new Precedence(date.revision(), date.tag(), true, slot), mark);
+        ending.source = Optional.of(this);
+        ending.reference = reference;
+        ending.sealed = sealed;
+        ending.receipt = receipt;
+        ending.revealed = revealed;
+        ending.against = against;
+        ending.excluded = excluded;
+        ending.commit = commit;
+        return ending;
+    }
+
+    /** Itself, unless it is what {@link #asEnding} gave. */
+    Word source() {
+        return source.orElse(this);
     }
 
     static Entries bytes(List<Word> words) {
@@ -67,6 +92,20 @@ final class Word {
 
     boolean isConditionalWithdrawal() {
         return isWithdrawal() && scope() instanceof Scope.Conditional;
+    }
+
+    /** Whether it is a {@link Scope#byMark withdrawal by mark}, in a listing that knows those. */
+    boolean isByMark() {
+        return listing.lines().hasMarks() && Scope.isByMark(scope(), entry.isWithdrawal(0), sealedMark);
+    }
+
+    /** Whether an entry that has yet to arrive can make it lapse. */
+    boolean mayLapse() {
+        return scope() instanceof Scope.Conditional && !isByMark();
+    }
+
+    boolean isInABook() {
+        return commit.filter(Word::sweeps).isPresent();
     }
 
     boolean isCommit() {
@@ -175,7 +214,7 @@ final class Word {
     }
 
     Optional<Status> status() {
-        return revealed.map(it -> it.row().status());
+        return revealed.filter(_ -> source.isEmpty()).map(it -> it.row().status());
     }
 
     Optional<Evidence> evidence() {

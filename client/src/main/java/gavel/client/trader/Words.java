@@ -10,6 +10,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Rank;
@@ -90,8 +91,12 @@ final class Words {
         return withdrawnLots.contains(lot);
     }
 
-    /** Takes note of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
+    /** Takes note of its rules, and of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
     Words after(AuctionInfo info) {
+        if (lines.hasMarks() != LotHistory.hasMarks(info.rules())) {
+            lines.setHasMarks(LotHistory.hasMarks(info.rules()));
+            holdings.touchAll();
+        }
         if (terms.isPresent() && info.withdrawnLots().size() > withdrawnLots.size()) {
             List<Listing.Lot> lots = terms.get().listing().lots();
             info.withdrawnLots().forEach(lot -> withdrawnLots.add(lots.get(lot).name()));
@@ -333,7 +338,7 @@ final class Words {
         untimed.remove(word);
         unproven.remove(word);
         lines.remove(word);
-        holdings.touch(word);
+        touch(word);
     }
 
     private Word add(Entries entry, String lot, Optional<Ask> amount) {
@@ -350,13 +355,13 @@ final class Words {
             due.forEach(this::index);
             if (fresh.isInSet() && !due.isEmpty() && due.getFirst().witness().sweeps()) {
                 lines.add(due.getFirst().witness());
-                holdings.touch(due.getFirst().witness());
+                touch(due.getFirst().witness());
             }
             return fresh;
         });
         if (word.amount.isEmpty() && amount.isPresent() && !word.isCommit()) {
             word.amount = amount;
-            holdings.touch(word);
+            touch(word);
         }
         return word;
     }
@@ -368,6 +373,11 @@ final class Words {
                     .computeIfAbsent(word.reference, _ -> new HashSet<>(2))
                     .add(word.id.lot());
         }
+    }
+
+    private void touch(Word word) {
+        lines.touch(word);
+        holdings.touch(word);
     }
 
     private void reachDownTo(long revision) {
@@ -387,7 +397,7 @@ final class Words {
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
         lines.add(word);
-        holdings.touch(word);
+        touch(word);
         if (!word.isProven()) {
             unproven.add(word);
         }
@@ -395,10 +405,10 @@ final class Words {
 
     /** What is learnt of a commit holds for its members. */
     private void learn(Digest slot, Consumer<Word> news) {
-        sets.in(slot).ifPresent(news.andThen(holdings::touch));
+        sets.in(slot).ifPresent(news.andThen(this::touch));
         in(slot).map(List::of).orElseGet(() -> sets.membersOf(slot)).forEach(word -> {
             news.accept(word);
-            holdings.touch(word);
+            touch(word);
             if (word.isProven()) {
                 unproven.remove(word);
             }

@@ -8,11 +8,15 @@ import gavel.client.trader.Outcome.Verdict;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.LotHistory;
+import gavel.protocol.bid.LotHistory.Said;
+import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
@@ -34,9 +38,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -75,7 +82,14 @@ final class PaperAuction {
     private long closeNs = Long.MAX_VALUE;
     private int machines;
 
+    private final Edition rules;
+
     PaperAuction() {
+        this(Edition.NEWEST);
+    }
+
+    PaperAuction(Edition rules) {
+        this.rules = rules;
         postpone();
     }
 
@@ -125,42 +139,46 @@ final class PaperAuction {
                         sent.auction().equals(id()) && sent.entry().key(0).equals(key.verifyingKey()))
                 .map(Sent::entry)
                 .toList();
-        List<Entries> standing = new ArrayList<>();
-        Map<List<Object>, Long> endedAt = new HashMap<>();
-        Map<List<Object>, Long> brokenAt = new HashMap<>();
-        Function<Entries, List<Object>> line = entry -> List.of(entry.lot(0), entry.line(0, Digest.ZERO));
-        entries.stream()
-                .filter(entry -> !entry.isMember(0)
-                        || entries.stream().anyMatch(it -> it.isCommit(0) && it.tag(0) == entry.tag(0)))
-                .sorted(Comparator.comparing(
-                        entry -> entry.precedence(0, entry.isCommit(0) ? Digest.ZERO : entry.slot(id(), 0, 0))))
-                .forEachOrdered(entry -> {
-                    boolean sweeps = entry.scope(0).equals(Scope.SWEEP);
-                    List<Entries> hit = standing.stream()
-                            .filter(bid -> sweeps
-                                    ? (entry.isCommit(0) ? bid.tag(0) != entry.tag(0) : bid.lot(0) == entry.lot(0))
-                                    : line.apply(bid).equals(line.apply(entry)))
-                            .toList();
-                    if (entry.scope(0) instanceof Scope.Conditional(long seen, boolean isSuccessor)
-                            && ((isSuccessor ? brokenAt : endedAt).getOrDefault(line.apply(entry), 0L) > seen
-                                    || hit.stream().anyMatch(bid -> !isSuccessor && bid.mark(0) != entry.mark(0)))) {
-                        return;
-                    }
-                    standing.removeAll(hit);
-                    if (entry.isCommit(0) || entry.isWithdrawal(0)) {
-                        hit.forEach(bid -> endedAt.put(line.apply(bid), entry.revision(0)));
-                        if (!(entry.scope(0) instanceof Scope.Conditional)) {
-                            hit.forEach(bid -> brokenAt.put(line.apply(bid), entry.revision(0)));
-                        }
-                    } else {
-                        standing.add(entry);
-                    }
-                });
-        return standing.stream()
+        Map<Long, Entries> commits = entries.stream()
+                .filter(entry -> entry.isCommit(0))
+                .collect(Collectors.toMap(commit -> commit.tag(0), commit -> commit, (first, _) -> first));
+        List<Said<Entries>> upwards = entries.stream()
+                .filter(entry -> !entry.isMember(0) || commits.containsKey(entry.tag(0)))
+                .sorted(Comparator.comparing(entry -> entry.precedence(0, entry.slot(id(), 0, 0))))
+                .map(entry -> new Said<>(
+                        entry,
+                        entry.line(0, entry.slot(id(), 0, 0)),
+                        entry.precedence(0, Digest.ZERO).date(),
+                        entry.isWithdrawal(0),
+                        entry.mark(0),
+                        entry.scope(0),
+                        entry.isMember(0)
+                                && commits.getOrDefault(entry.tag(0), entry)
+                                        .scope(0)
+                                        .equals(Scope.SWEEP)))
+                .toList();
+        return IntStream.range(0, listings.getLast().lots().size())
+                .boxed()
+                .flatMap(lot -> standing(lot, upwards))
                 .map(bid -> listings.getLast().lots().get(bid.lot(0)).name() + " "
                         + new Sealer(CLUSTER, id()).readBack(key, bid)[0] / 100)
                 .sorted()
                 .toList();
+    }
+
+    private Stream<Entries> standing(int lot, List<Said<Entries>> upwards) {
+        NavigableMap<Precedence, Said<Entries>> sweeps = new TreeMap<>();
+        upwards.stream()
+                .filter(said -> said.scope().equals(Scope.SWEEP)
+                        && (said.entry().isCommit(0) || said.entry().lot(0) == lot))
+                .forEach(sweep -> sweeps.put(sweep.date(), sweep));
+        List<Said<Entries>> onLot = upwards.stream()
+                .filter(said -> !said.entry().isCommit(0) && said.entry().lot(0) == lot)
+                .toList();
+        return LotHistory.judge(onLot, LotHistory.Sweeps.of(sweeps), LotHistory.hasMarks(rules), (_, _) -> true)
+                .stream()
+                .filter(fate -> fate.stands() && !fate.entry().isWithdrawal(0))
+                .map(LotHistory.Fate::entry);
     }
 
     Machine machine() {
@@ -418,13 +436,14 @@ final class PaperAuction {
             List<Words> all = known.stream()
                     .map(listing -> {
                         Words words = new Words(listing.id(CLUSTER), 0);
+                        words.lines().setHasMarks(LotHistory.hasMarks(rules));
                         facts(words.auction()).forEach(words::apply);
                         return words;
                     })
                     .toList();
             AuctionInfo info =
                     new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
-            return new View(info, all, Optional.of(key.verifyingKey()), keys);
+            return new View(info.under(rules), all, Optional.of(key.verifyingKey()), keys);
         }
 
         private List<Fact> facts(Digest auction) {

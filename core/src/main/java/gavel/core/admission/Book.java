@@ -8,7 +8,9 @@ import gavel.core.admission.LineTops.Top;
 import gavel.core.admission.PendingWalks.Walk;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
@@ -25,7 +27,8 @@ import java.util.OptionalInt;
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
- * So does the line of a conditional change, until that is overridden.
+ * So does the line of a conditional change, until that is overridden. A bid holds nothing once a later entry with its
+ * {@link Marks mark} is sure to count.
  *
  * <p>A set holds nothing until it is committed, so one that was stopped is in nobody's way. Its members and its commit are judged
  * by what the key would hold with the set in place of its present bids.
@@ -61,11 +64,13 @@ public final class Book implements DepositCounter {
      */
     record Effect(Kind kind, boolean isCopy, long addedCents) {}
 
-    /** A line's doubts that override its top: the greatest of them, and their largest deposit as a top has it. */
-    private record Doubt(Precedence greatest, long cents) {
+    /** A line's doubts that override its top: the greatest of them, their largest deposit as a top has it, and any mark that all have. */
+    private record Doubt(Precedence greatest, long cents, int mark) {
         Doubt and(Doubt other) {
             return new Doubt(
-                    greatest.overrides(other.greatest) ? greatest : other.greatest, Math.max(cents, other.cents));
+                    greatest.overrides(other.greatest) ? greatest : other.greatest,
+                    Math.max(cents, other.cents),
+                    mark == other.mark ? mark : NONE);
         }
     }
 
@@ -74,9 +79,11 @@ public final class Book implements DepositCounter {
 
     private final SlotIndex slots;
     private final boolean holdsDeposits;
+    private final boolean hasMarks;
     private final KeyTotals keys;
     private final LineTops lines;
     private final StagedSets sets;
+    private final Marks marks;
     private final PendingWalks walks = new PendingWalks();
     private final Floors floors;
     /** The sets that sweep once they are whole. */
@@ -88,7 +95,7 @@ public final class Book implements DepositCounter {
     private final BitSet seen = new BitSet();
 
     private final BitSet tookBackABid = new BitSet();
-    private final BitSet doubtedCommits = new BitSet();
+    private final BitSet doubtedOnNoLine = new BitSet();
 
     private final BitSet withdrawnLots = new BitSet();
 
@@ -96,12 +103,14 @@ public final class Book implements DepositCounter {
      * @param holdsDeposits false under a credit limit, where the tally ignores them
      * @param salt secret from bidders
      */
-    public Book(SlotIndex slots, boolean holdsDeposits, long salt, PagedRows.Overflow overflow) {
+    public Book(SlotIndex slots, boolean holdsDeposits, Edition rules, long salt, PagedRows.Overflow overflow) {
         this.slots = slots;
         this.holdsDeposits = holdsDeposits;
         this.keys = new KeyTotals(salt, overflow);
         this.lines = new LineTops(salt, overflow);
         this.sets = new StagedSets(salt, overflow);
+        this.hasMarks = LotHistory.hasMarks(rules);
+        this.marks = new Marks(lines, salt, overflow);
         this.floors = new Floors(lines, walks, this::cover);
     }
 
@@ -148,7 +157,7 @@ public final class Book implements DepositCounter {
         int line = lines.find(keys.find(entries.key(index)), entries.lot(index), entries.line(index, slot));
         long cents = depositCents(entries, index);
         return new Effect(
-                kind(precedence, takesBackABid(line, precedence, cents)),
+                kind(precedence, takesBackABid(line, precedence, entries, index)),
                 false,
                 entries.isMember(index) ? addedByItsSet(entries, index) : addedTo(line, precedence, cents));
     }
@@ -181,7 +190,14 @@ public final class Book implements DepositCounter {
         return takesBackABid ? Kind.CHANGE : Kind.BID;
     }
 
-    private boolean takesBackABid(int line, Precedence precedence, long depositCents) {
+    private boolean takesBackABid(int line, Precedence precedence, Entries entries, int index) {
+        if (isByMark(entries, index)) {
+            int mark = marks.find(keys.find(entries.key(index)), entries.lot(index), entries.mark(index));
+            return mark != NONE
+                    && (mayHaveABid(line, mark, precedence.revision())
+                            || mayHaveABid(marks.line(mark), mark, precedence.revision()));
+        }
+        long depositCents = depositCents(entries, index);
         return mayShowABid(line)
                 && rises(line, precedence)
                 && (precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line)));
@@ -234,13 +250,16 @@ public final class Book implements DepositCounter {
         seen.set(number);
         Precedence precedence = entries.precedence(index, slot);
         Scope scope = entries.scope(index);
-        boolean waits = precedence.tag() != Entries.NO_TAG || scope instanceof Scope.Conditional;
+        boolean isByMark = isByMark(entries, index);
+        boolean waits = precedence.tag() != Entries.NO_TAG || (scope instanceof Scope.Conditional && !isByMark);
         int set = waits ? sets.set(key, precedence.revision(), precedence.tag()) : NONE;
         boolean sweeps = isCertain && scope.equals(Scope.SWEEP);
+        if (entries.isCommit(index) || isByMark) {
+            boolean isDoubted = !isCertain && (isNew || doubtedOnNoLine.get(number));
+            keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedOnNoLine.get(number)));
+            doubtedOnNoLine.set(number, isDoubted);
+        }
         if (entries.isCommit(index)) {
-            boolean isDoubted = !isCertain && (isNew || doubtedCommits.get(number));
-            keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedCommits.get(number)));
-            doubtedCommits.set(number, isDoubted);
             sets.commit(set, isCertain ? entries.commit(index).count() : 0);
             sweepingSets.set(set, sweeps || sweepingSets.get(set));
         } else {
@@ -249,10 +268,17 @@ public final class Book implements DepositCounter {
             if ((line == knownLines || walks.has(key)) && !entries.isPlain(index)) {
                 cover(line);
             }
+            int knownMarks = marks.count();
+            boolean hasMark = hasMarks && entries.mark(index) != Entries.NO_MARK && !entries.isPlain(index);
+            int mark = hasMark ? marks.add(line, entries.mark(index)) : NONE;
             if (isNew) {
                 keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
-                keys.add(key, Sum.CHANGES, line < knownLines ? 1 : 0);
-                tookBackABid.set(number, takesBackABid(line, precedence, depositCents(entries, index)));
+                keys.add(key, Sum.CHANGES, (line < knownLines ? 1 : 0) + (hasMark && mark < knownMarks ? 1 : 0));
+                tookBackABid.set(number, takesBackABid(line, precedence, entries, index));
+            }
+            if (isByMark) {
+                follow(mark, line, isCertain ? precedence.revision() : 0);
+                return;
             }
             long beforeCents = heldCents(line);
             long cents = Math.min(depositCents(entries, index), mostCents(key, beforeCents));
@@ -260,16 +286,19 @@ public final class Book implements DepositCounter {
             int doubtedLines = doubts.size();
             if (set != NONE) {
                 if (isNew) {
-                    stage(line, entry, entries.isMember(index));
+                    stage(line, entry, mark, entries.isMember(index));
                     sets.addCents(set, liveCents(entries, index));
                 }
             } else if (isCertain) {
-                raise(line, entry);
+                raise(line, entry, mark, true);
             } else if (rises(line, precedence)) {
-                doubts.merge(line, new Doubt(precedence, entry.deposit()), Doubt::and);
+                doubts.merge(line, new Doubt(precedence, entry.deposit(), mark), Doubt::and);
             }
             keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
             keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
+            if (!entries.isMember(index)) {
+                follow(mark, line, isCertain && !waits ? precedence.revision() : 0);
+            }
         }
         if (set != NONE) {
             if (sets.isWhole(set)) {
@@ -292,7 +321,67 @@ public final class Book implements DepositCounter {
     private void cover(int line) {
         floors.over(line)
                 .filter(_ -> !showsAPlainBid(line))
-                .ifPresent(floor -> raiseAndCount(lines.key(line), line, floor));
+                .ifPresent(floor -> raiseAndCount(lines.key(line), line, floor, NONE, false));
+        endByMark(line);
+    }
+
+    /**
+     * Ends the bids that an entry's mark ends, and notes where the mark is now.
+     *
+     * @param revision the entry's, or 0 unless it is sure to count
+     */
+    private void follow(int mark, int line, long revision) {
+        if (mark == NONE) {
+            return;
+        }
+        int former = marks.line(mark);
+        if (marks.lift(mark, revision) && marks.mayBeOnSeveralLines(mark)) {
+            floors.coverAll(lines.key(line), lines.lot(line));
+        }
+        endByMark(line);
+        if (former != line) {
+            endByMark(former);
+            if (mayHaveABid(line, mark, Long.MAX_VALUE)) {
+                marks.move(mark, line, mayHaveABid(former, mark, Long.MAX_VALUE));
+            }
+        }
+    }
+
+    private void endByMark(int line) {
+        long beforeCents = heldCents(line);
+        int doubtedLines = doubts.size();
+        lines.top(line).ifPresent(top -> marks.judgeTop(line, top.revision()));
+        if (doubt(line)
+                .filter(doubt -> marks.ends(doubt.mark(), doubt.greatest().revision()))
+                .isPresent()) {
+            doubts.remove(line);
+        }
+        int staged = lines.staged(line);
+        if (staged != NONE
+                && marks.ends(sets.heldMark(staged), asTop(sets.member(staged)).revision())) {
+            lines.setStaged(line, NONE);
+        }
+        keys.add(lines.key(line), Sum.DOUBTS, doubts.size() - doubtedLines);
+        keys.add(lines.key(line), Sum.HELD_CENTS, heldCents(line) - beforeCents);
+    }
+
+    /** Whether the line has a bid that an entry with this mark and revision would end. */
+    private boolean mayHaveABid(int line, int mark, long revision) {
+        int staged = line == NONE ? NONE : lines.staged(line);
+        return (marks.of(line) == mark && lines.top(line).orElseThrow().revision() < revision)
+                || doubt(line)
+                        .filter(doubt -> doubt.mark() == mark
+                                && doubt.cents() != WITHDRAWN
+                                && doubt.greatest().revision() < revision)
+                        .isPresent()
+                || (staged != NONE
+                        && sets.heldMark(staged) == mark
+                        && stagedCents(line) != WITHDRAWN
+                        && asTop(sets.member(staged)).revision() < revision);
+    }
+
+    private boolean isByMark(Entries entries, int index) {
+        return hasMarks && Scope.isByMark(entries.scope(index), entries.isWithdrawal(index), entries.mark(index));
     }
 
     private boolean showsAPlainBid(int line) {
@@ -302,35 +391,49 @@ public final class Book implements DepositCounter {
                 .equals(Optional.of(0L));
     }
 
-    private void stage(int line, Top entry, boolean isMember) {
-        int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit()));
+    private void stage(int line, Top entry, int mark, boolean isMember) {
+        int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit(), mark));
         if (rises(line, precedence(entry))) {
             long cents = Math.max(stagedCents(line), isMember ? Math.min(0, entry.deposit()) : entry.deposit());
+            int heldMark = lines.staged(line) == NONE || sets.heldMark(lines.staged(line)) == mark ? mark : NONE;
             if (!isBelowStaged(line, entry)) {
                 lines.setStaged(line, member);
             }
-            sets.hold(lines.staged(line), cents);
+            sets.hold(lines.staged(line), cents, heldMark);
         }
     }
 
     private void release(int key, StagedSets.Member member) {
         long cents = Math.min(member.deposit(), mostCents(key, heldCents(member.line())));
-        raiseAndCount(key, member.line(), new Top(sets.revision(member.set()), member.slot(), member.set(), cents));
+        raiseAndCount(
+                key,
+                member.line(),
+                new Top(sets.revision(member.set()), member.slot(), member.set(), cents),
+                member.mark(),
+                !sweepingSets.get(member.set()));
+        follow(member.mark(), member.line(), sets.revision(member.set()));
         keys.add(key, Sum.CHANGES, 1);
     }
 
-    private void raiseAndCount(int key, int line, Top entry) {
+    private void raiseAndCount(int key, int line, Top entry, int mark, boolean mayInherit) {
         long beforeCents = heldCents(line);
         int doubtedLines = doubts.size();
-        raise(line, entry);
+        raise(line, entry, mark, mayInherit);
         keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
         keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
     }
 
     /** Makes a certain entry its line's top, unless it is overridden. */
-    private void raise(int line, Top entry) {
+    private void raise(int line, Top entry, int mark, boolean mayInherit) {
         Precedence precedence = precedence(entry);
+        boolean inherits = mayInherit && mark == NONE && !precedence.withdrawal();
+        int markOfBid = precedence.withdrawal() ? NONE : mark;
         if (rises(line, precedence)) {
+            if (inherits) {
+                lines.top(line).ifPresent(below -> marks.inherit(line, below.revision()));
+            } else {
+                marks.setTop(line, markOfBid);
+            }
             lines.setTop(line, entry);
             if (!isBelowStaged(line, entry)) {
                 lines.setStaged(line, NONE);
@@ -340,6 +443,8 @@ public final class Book implements DepositCounter {
                     .isPresent()) {
                 doubts.remove(line);
             }
+        } else if (!inherits) {
+            marks.interpose(line, entry.revision(), markOfBid);
         }
     }
 
@@ -363,7 +468,9 @@ public final class Book implements DepositCounter {
 
     private boolean mayShowABid(int line) {
         return line != NONE
-                && (lines.top(line).filter(top -> top.deposit() != WITHDRAWN).isPresent()
+                && (lines.top(line)
+                                .filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line))
+                                .isPresent()
                         || doubt(line)
                                 .filter(doubt -> doubt.cents() != WITHDRAWN)
                                 .isPresent()
@@ -378,7 +485,7 @@ public final class Book implements DepositCounter {
                 stagedCents(line),
                 doubt(line).map(doubt -> Math.max(0, doubt.cents())).orElse(0L));
         Optional<Top> top = lines.top(line);
-        return top.isPresent() ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
+        return top.isPresent() && !marks.isEnded(line) ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
     }
 
     /** What a line that holds so much may hold instead, so that its key's sum cannot overflow. */

@@ -44,12 +44,17 @@ final class Floors {
         }
         sweepers.set(key);
         lines.setTop(row, floor);
+        coverAll(key, lot);
+        return true;
+    }
+
+    /** Has the key's lines on the lot covered, now or later. */
+    void coverAll(int key, int lot) {
         if (!walks.has(key)) {
             walks.begin(key, new Walk(() -> inReach(key, lot), cover));
         } else if (due.add(key)) {
             walks.add(key, new Walk(() -> beginShared(key), cover));
         }
-        return true;
     }
 
     /** The higher of the floors of the line's lot and key. */

@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
  */
 final class StagedSets {
     /**
-     * @param slot its number, as are {@code line} and {@code set}
+     * @param slot its number, as are {@code line}, {@code set} and {@code mark}
      * @param deposit as the book has it for a line's top
      */
-    record Member(int set, int line, int slot, long deposit) {}
+    record Member(int set, int line, int slot, long deposit, int mark) {}
 
     // A set's columns. Its waiting members are a chain back from the latest, by their numbers plus one.
     private static final int LATEST = 0;
@@ -27,6 +27,7 @@ final class StagedSets {
     private static final int LINE_AND_SLOT = 1;
     private static final int DEPOSIT = 2;
     private static final int HELD_CENTS = 3;
+    private static final int MARK_AND_HELD_MARK = 4;
 
     private final SlotTable sets;
     private final PagedRows members;
@@ -34,7 +35,7 @@ final class StagedSets {
 
     StagedSets(long salt, PagedRows.Overflow overflow) {
         this.sets = new SlotTable(CENTS + 1, salt, overflow);
-        this.members = new PagedRows(HELD_CENTS + 1, overflow);
+        this.members = new PagedRows(MARK_AND_HELD_MARK + 1, overflow);
     }
 
     /** The set's number, which it gets now if it has none. */
@@ -70,6 +71,7 @@ final class StagedSets {
         members.set(count, SET_AND_PREVIOUS, (long) member.set() << Integer.SIZE | sets.get(member.set(), LATEST));
         members.set(count, LINE_AND_SLOT, (long) member.line() << Integer.SIZE | member.slot());
         members.set(count, DEPOSIT, member.deposit());
+        setMarks(count, member.mark(), member.mark());
         sets.set(member.set(), LATEST, count + 1L);
         sets.set(member.set(), ARRIVED, sets.get(member.set(), ARRIVED) + 1);
         return count++;
@@ -78,7 +80,12 @@ final class StagedSets {
     Member member(int number) {
         long lineAndSlot = members.get(number, LINE_AND_SLOT);
         int set = (int) (members.get(number, SET_AND_PREVIOUS) >>> Integer.SIZE);
-        return new Member(set, (int) (lineAndSlot >>> Integer.SIZE), (int) lineAndSlot, members.get(number, DEPOSIT));
+        return new Member(
+                set,
+                (int) (lineAndSlot >>> Integer.SIZE),
+                (int) lineAndSlot,
+                members.get(number, DEPOSIT),
+                mark(number));
     }
 
     /** What a line holds for its waiting entries is noted with the line's greatest waiting member. */
@@ -86,8 +93,22 @@ final class StagedSets {
         return members.get(member, HELD_CENTS);
     }
 
-    void hold(int member, long cents) {
+    /** So is the mark that they all have, if there is one. */
+    int heldMark(int member) {
+        return (int) members.get(member, MARK_AND_HELD_MARK);
+    }
+
+    void hold(int member, long cents, int heldMark) {
         members.set(member, HELD_CENTS, cents);
+        setMarks(member, mark(member), heldMark);
+    }
+
+    private int mark(int member) {
+        return (int) (members.get(member, MARK_AND_HELD_MARK) >> Integer.SIZE);
+    }
+
+    private void setMarks(int member, int mark, int heldMark) {
+        members.set(member, MARK_AND_HELD_MARK, (long) mark << Integer.SIZE | Integer.toUnsignedLong(heldMark));
     }
 
     void commit(int set, int size) {

@@ -132,7 +132,12 @@ public final class Lanes {
         BookLock lock = new BookLock(self.host());
         PagedRows.Overflow space = self.heapSpace().of(replica.auction());
         SlotIndex index = new SlotIndex(salt, space);
-        Book lines = new Book(index, listing.market().collateral() == Collateral.DEPOSIT, salt, space);
+        Book lines = new Book(
+                index,
+                listing.market().collateral() == Collateral.DEPOSIT,
+                auction.get().rules(),
+                salt,
+                space);
         DepositCounter counter = auction.get().hasLines() ? lines : new OldDeposits(salt);
         this.slots = lock.guard(index);
         this.book = lock.guard(lines);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.core.bidding.Batches;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -38,7 +39,8 @@ class BookTest {
     private final Book book = emptyBook(1);
 
     static Book emptyBook(long salt) {
-        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), true, salt, PagedRows.Overflow.NONE);
+        return new Book(
+                new SlotIndex(salt, PagedRows.Overflow.NONE), true, Edition.NEWEST, salt, PagedRows.Overflow.NONE);
     }
 
     @Test
@@ -194,7 +196,8 @@ class BookTest {
 
     @Test
     void underACreditLimitNoDepositIsHeld() {
-        Book limit = new Book(new SlotIndex(1, PagedRows.Overflow.NONE), false, 1, PagedRows.Overflow.NONE);
+        Book limit =
+                new Book(new SlotIndex(1, PagedRows.Overflow.NONE), false, Edition.NEWEST, 1, PagedRows.Overflow.NONE);
         Entries entry = bid(9);
         assertThat(limit.effect(slot(entry), entry, 0).addedCents()).isZero();
         limit.count(slot(entry), entry, 0);

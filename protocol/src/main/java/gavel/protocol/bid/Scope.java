@@ -5,6 +5,19 @@ public sealed interface Scope {
     Scope LINE = Fixed.LINE;
     Scope SWEEP = Fixed.SWEEP;
 
+    /**
+     * For a withdrawal with this revision and a mark. It ends the bid with that mark on whatever line, and no other bid. In an auction
+     * whose marks name no bids, it withdraws its line.
+     */
+    static Scope byMark(Revision revision) {
+        return new Conditional(revision.value() - 1, false);
+    }
+
+    /** Whether such an entry is a {@link #byMark withdrawal by mark}, if its auction's marks name bids. That never lapses. */
+    static boolean isByMark(Scope scope, boolean isWithdrawal, long mark) {
+        return isWithdrawal && mark != Entries.NO_MARK && scope instanceof Conditional;
+    }
+
     enum Fixed implements Scope {
         /** All earlier entries on its line. */
         LINE,

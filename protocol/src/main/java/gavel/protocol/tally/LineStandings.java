@@ -1,6 +1,7 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.bid.LineRules;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import java.util.Arrays;
@@ -21,7 +22,10 @@ final class LineStandings extends Standings {
         this.lines = cut.lines();
         BitSet incomplete = cut.sets().close(this::hasAccount);
         lines.putInOrder(incomplete);
-        cut.scopes().apply(slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot));
+        cut.scopes()
+                .apply(
+                        slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot),
+                        LotHistory.hasMarks(auction.rules()));
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));

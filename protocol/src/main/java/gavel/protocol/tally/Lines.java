@@ -148,7 +148,7 @@ final class Lines implements LineRules.Table {
                 && register.line(filed).equals(line);
     }
 
-    private boolean overrides(int slot, int other) {
+    boolean overrides(int slot, int other) {
         return register.precedence(slot).overrides(register.precedence(other));
     }
 }

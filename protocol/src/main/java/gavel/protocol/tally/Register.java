@@ -287,6 +287,7 @@ public final class Register {
                     // The order matters: a slot's place on its line depends on its set's tag.
                     sets.addIfMember(number, entries, index);
                     lines.add(number, line(number));
+                    scopes.addMark(number);
                 } else {
                     sets.addCommit(number, key, entries, index);
                 }

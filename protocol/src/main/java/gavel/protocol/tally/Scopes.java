@@ -1,34 +1,51 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.bid.Cells;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
+import gavel.protocol.bid.LotHistory;
+import gavel.protocol.bid.LotHistory.Said;
+import gavel.protocol.bid.LotHistory.Sweeps;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.SlotTable;
+import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Applies the {@link Scope} of sweeps and conditional changes to the {@link Lines}. It visits only the keys that sent one. */
+/**
+ * Applies {@link LotHistory} to the {@link Lines}. It visits only the keys that sent a sweep or a conditional change, or have one
+ * mark on two lines. Of any other key, the top of each line stands.
+ */
 final class Scopes {
     private final Register register;
     private final BitSet keys = new BitSet();
     private final BitSet sweeps = new BitSet();
     private final BitSet conditional = new BitSet();
     private final BitSet successors = new BitSet();
+    private final BitSet keysWithSharedMarks = new BitSet();
+
+    /** The first slot with each key, lot and mark. */
+    private final Cells marks;
+
     /** By slot, the revision that a conditional change names. */
     private final PagedRows seen;
 
     Scopes(Register register, PagedRows.Overflow overflow) {
         this.register = register;
         this.seen = new PagedRows(1, overflow);
+        this.marks = new Cells(overflow);
     }
 
     /** Takes each slot once, when a copy's signature has verified. */
@@ -45,32 +62,62 @@ final class Scopes {
         }
     }
 
+    /** Likewise, but for commits. */
+    void addMark(int slot) {
+        if (register.mark(slot) != Entries.NO_MARK) {
+            Digest name = markOf(slot);
+            int hash = SlotTable.hash(name, register.salt());
+            int first = marks.find(hash, filed -> markOf(filed).equals(name));
+            if (first == Cells.ABSENT) {
+                marks.add(hash, slot);
+            } else if (!register.line(first).equals(register.line(slot))) {
+                keysWithSharedMarks.set(register.key(slot));
+            }
+        }
+    }
+
     /** Call it once the lines are in order. */
-    void apply(IntPredicate isOnALine) {
-        Lines lines = register.lines();
-        Sets sets = register.sets();
-        Map<Long, NavigableSet<Precedence>> dates = new HashMap<>();
-        sweeps.stream().forEach(sweep -> {
-            boolean isCommit = register.lot(sweep) == register.lots();
-            (isCommit ? sets.firstMember(sweep) : OptionalInt.of(sweep))
-                    .ifPresent(slot -> dates.computeIfAbsent(reach(slot, register.lot(sweep)), _ -> new TreeSet<>())
-                            .add(date(slot)));
-        });
+    void apply(IntPredicate isOnALine, boolean hasMarks) {
+        if (hasMarks) {
+            keys.or(keysWithSharedMarks);
+        }
+        Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach = sweepsByReach();
         int[] tops = keys.isEmpty()
                 ? new int[0]
                 : register.slots()
-                        .filter(slot ->
-                                !lines.isOverridden(slot) && keys.get(register.key(slot)) && isOnALine.test(slot))
+                        .filter(slot -> !register.lines().isOverridden(slot)
+                                && keys.get(register.key(slot))
+                                && isOnALine.test(slot))
                         .toArray();
+        Map<Long, List<Integer>> together = new HashMap<>();
         for (int top : tops) {
-            Sweeps swept = new Sweeps(
-                    dates.getOrDefault(reach(top, register.lots()), Collections.emptyNavigableSet()),
-                    dates.getOrDefault(reach(top, register.lot(top)), Collections.emptyNavigableSet()));
-            int[] downwards = lines.downFrom(top).toArray();
-            rebuild(
-                    Arrays.stream(downwards).anyMatch(conditional::get) ? withoutLapsed(downwards, swept) : downwards,
-                    swept);
+            if (hasMarks && keysWithSharedMarks.get(register.key(top))) {
+                together.computeIfAbsent(reach(top, register.lot(top)), _ -> new ArrayList<>())
+                        .add(top);
+            } else {
+                int[] downwards = register.lines().downFrom(top).toArray();
+                judge(downwards, byReach, hasMarks, Arrays.stream(downwards).anyMatch(conditional::get));
+            }
         }
+        for (List<Integer> ofLot : together.values()) {
+            int[] downwards =
+                    ofLot.stream().flatMapToInt(register.lines()::downFrom).toArray();
+            IntSort.sort(downwards, 0, downwards.length, register.lines()::overrides);
+            judge(downwards, byReach, hasMarks, true);
+        }
+    }
+
+    private Map<Long, NavigableMap<Precedence, Said<Integer>>> sweepsByReach() {
+        Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach = new HashMap<>();
+        sweeps.stream().forEach(sweep -> {
+            boolean isCommit = register.lot(sweep) == register.lots();
+            (isCommit ? register.sets().firstMember(sweep) : OptionalInt.of(sweep)).ifPresent(slot -> {
+                Precedence date = register.sets().date(slot);
+                byReach.computeIfAbsent(reach(slot, register.lot(sweep)), _ -> new TreeMap<>())
+                        .put(date, new Said<>(sweep, Line.FIRST, date, true, Entries.NO_MARK, Scope.SWEEP, false));
+            });
+        });
+        return byReach;
     }
 
     /** Names the slot's key and a lot. Commits have the one after the last. */
@@ -78,70 +125,42 @@ final class Scopes {
         return (long) register.key(slot) * (register.lots() + 1) + lot;
     }
 
-    /** The dates of all that sweeps one lot. */
-    private record Sweeps(NavigableSet<Precedence> books, NavigableSet<Precedence> ofLot) {
-        @Nullable
-        Precedence lastBefore(Precedence date) {
-            Precedence book = books.lower(date);
-            Precedence other = ofLot.lower(date);
-            return book == null || (other != null && other.overrides(book)) ? other : book;
-        }
+    private Digest markOf(int slot) {
+        return new Digest(register.mark(slot), register.key(slot), register.lot(slot), 0);
+    }
 
-        boolean hasAnyAfter(Precedence date) {
-            return books.higher(date) != null || ofLot.higher(date) != null;
+    /** @param needsMarks false for one line with no condition. The slots' rows, which are far from the cache, are then left unread */
+    private void judge(
+            int[] downwards,
+            Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach,
+            boolean hasMarks,
+            boolean needsMarks) {
+        int top = downwards[0];
+        NavigableMap<Precedence, Said<Integer>> books =
+                byReach.getOrDefault(reach(top, register.lots()), Collections.emptyNavigableMap());
+        Sweeps<Integer> swept = Sweeps.of(books)
+                .and(Sweeps.of(byReach.getOrDefault(reach(top, register.lot(top)), Collections.emptyNavigableMap())));
+        List<Said<Integer>> said = new ArrayList<>(downwards.length);
+        for (int slot : downwards) {
+            Precedence date = register.sets().date(slot);
+            said.add(new Said<>(
+                    slot,
+                    needsMarks ? register.line(slot) : Line.FIRST,
+                    date,
+                    register.isWithdrawal(slot),
+                    needsMarks ? register.mark(slot) : Entries.NO_MARK,
+                    scope(slot),
+                    needsMarks && books.containsKey(date)));
+        }
+        for (LotHistory.Fate<Integer> fate : LotHistory.judge(said.reversed(), swept, hasMarks, (_, _) -> true)) {
+            register.lines().place(fate.entry(), fate.replaces().orElse(LineRules.NONE), fate.stands());
         }
     }
 
-    /** Parts a line wherever a sweep lies between two of its slots. */
-    private void rebuild(int[] downwards, Sweeps swept) {
-        Lines lines = register.lines();
-        for (int i = 0; i < downwards.length; i++) {
-            Precedence sweep = swept.lastBefore(date(downwards[i]));
-            boolean isLowest = i + 1 == downwards.length || (sweep != null && sweep.overrides(date(downwards[i + 1])));
-            boolean stands = i == 0 && (register.revision(downwards[i]) == 0 || !swept.hasAnyAfter(date(downwards[i])));
-            lines.place(downwards[i], isLowest ? LineRules.NONE : downwards[i + 1], stands);
+    private Scope scope(int slot) {
+        if (conditional.get(slot)) {
+            return new Scope.Conditional(seen.get(slot, 0), successors.get(slot));
         }
-    }
-
-    /** Takes the changes that lapse off their line, and returns the rest. */
-    private int[] withoutLapsed(int[] downwards, Sweeps swept) {
-        BitSet lapsed = new BitSet();
-        int top = LineRules.NONE;
-        // The revision at which a bid on this line last ended.
-        long ended = 0;
-        // The last at which anything unconditional happened but a new price.
-        long broken = 0;
-        for (int i = downwards.length - 1; i >= 0; i--) {
-            int slot = downwards[i];
-            Precedence sweep = swept.lastBefore(date(slot));
-            if (sweep != null && (top == LineRules.NONE || sweep.overrides(date(top)))) {
-                top = LineRules.NONE;
-                ended = sweep.revision();
-                broken = ended;
-            }
-            boolean displaces = top != LineRules.NONE && register.mark(top) != register.mark(slot);
-            long end = displaces ? register.revision(top) : ended;
-            boolean lapses = conditional.get(slot) && (successors.get(slot) ? broken : end) > seen.get(slot, 0);
-            if (lapses) {
-                register.lines().place(slot, LineRules.NONE, false);
-                lapsed.set(i);
-            } else {
-                boolean reprices = top != LineRules.NONE
-                        && !displaces
-                        && !register.isWithdrawal(top)
-                        && !register.isWithdrawal(slot);
-                broken = reprices || conditional.get(slot) ? broken : register.revision(slot);
-                ended = register.isWithdrawal(slot) ? register.revision(slot) : end;
-                top = slot;
-            }
-        }
-        return IntStream.range(0, downwards.length)
-                .filter(i -> !lapsed.get(i))
-                .map(i -> downwards[i])
-                .toArray();
-    }
-
-    private Precedence date(int slot) {
-        return register.sets().date(slot);
+        return sweeps.get(slot) ? Scope.SWEEP : Scope.LINE;
     }
 }

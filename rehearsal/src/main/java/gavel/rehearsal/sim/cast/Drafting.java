@@ -82,16 +82,17 @@ final class Drafting {
         Scope scope = count() % 3 == 0
                 ? new Scope.Conditional(revision.value() - 1 - count() % 4, count() % 9 == 0)
                 : Scope.LINE;
+        Line line = nextLine(old);
+        long mark = nextMark(old);
         if (kind == 0) {
-            add(Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK)
-                    .with(count() % 3 == 1 ? Scope.SWEEP : scope));
+            add(Value.withdrawal(bidder, lot, line, revision, mark).with(count() % 3 == 1 ? Scope.SWEEP : scope));
         } else {
             boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
             Money amount = unchanged ? new Money(old.cents()) : price();
             Money deposit =
                     unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
             add(
-                    Value.bid(bidder, lot, old.line(), revision, Entries.NO_MARK, amount, deposit)
+                    Value.bid(bidder, lot, line, revision, mark, amount, deposit)
                             .with(scope),
                     unchanged
                             ? market.capacity()
@@ -138,18 +139,32 @@ final class Drafting {
     private Value nextValue(Bidder bidder, Bid old, Revision revision) {
         int lot = old.entry().lot(0);
         if (dice.chance(0.2)) {
-            return Value.withdrawal(bidder, lot, old.line(), revision, Entries.NO_MARK);
+            return Value.withdrawal(bidder, lot, nextLine(old), revision, nextMark(old));
         }
         boolean unchanged = dice.chance(0.3) && old.cents() != Amounts.UNOPENABLE;
         return Value.bid(
                         bidder,
                         lot,
-                        old.line(),
+                        nextLine(old),
                         revision,
-                        Entries.NO_MARK,
+                        nextMark(old),
                         unchanged ? new Money(old.cents()) : price(),
                         deposit())
                 .withMegawatts(unchanged ? old.megawatts() : quantity(lot));
+    }
+
+    /** Now and then a bid with a mark is named on another line. */
+    private Line nextLine(Bid old) {
+        return markOf(old) != Entries.NO_MARK && count() % 7 < 3 ? Line.numbered(1 + count() % 2) : old.line();
+    }
+
+    /** The bid's own, none, or one that other bids have too. */
+    private long nextMark(Bid old) {
+        return count() % 5 == 0 ? 1 : count() % 5 == 1 ? Entries.NO_MARK : markOf(old);
+    }
+
+    private static long markOf(Bid old) {
+        return old.entry().isCommit(0) ? Entries.NO_MARK : old.entry().mark(0);
     }
 
     void addFlawedEntry() {

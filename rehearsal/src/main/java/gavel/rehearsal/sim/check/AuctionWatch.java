@@ -268,7 +268,7 @@ public final class AuctionWatch {
     }
 
     void close(Books.Admitted admitted) {
-        model = new NaiveTally(cluster, sale, admitted, copies());
+        model = new NaiveTally(cluster, sale, cluster.roster().rules(), admitted, copies());
         requireLateOutOfCut();
     }
 
@@ -389,9 +389,7 @@ public final class AuctionWatch {
             BARRED_KEYS_WIN_NOTHING.require(!model().isBarred(bid), () -> bid + " stands, and its key is barred");
             for (Acknowledged confirmed : receipts) {
                 CONFIRMED_VALUES_HOLD.require(
-                        confirmed.bid().revision() <= bid.revision()
-                                || !model().shareALine(bid, confirmed.bid())
-                                || model().hasLapsed(confirmed.bid()),
+                        !model().history().supersedes(confirmed.bid(), bid),
                         () -> bid + " stands, though the later " + confirmed.bid() + " had a receipt");
             }
         });

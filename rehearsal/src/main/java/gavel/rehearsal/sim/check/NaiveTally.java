@@ -1,6 +1,7 @@
 package gavel.rehearsal.sim.check;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
@@ -24,21 +25,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What an auction's rows and winners must be, worked out slowly from the cut and the amounts that bidders chose. */
 final class NaiveTally {
     /** One copy of an entry in the cut. */
     record Copy(Bid bid, Rank rank) {}
-
-    private static final Comparator<Bid> LATEST_FIRST = Comparator.comparingLong((Bid bid) -> -bid.revision())
-            .thenComparing(bid -> bid.entry().tag(0), Long::compareUnsigned);
-
-    private static final Comparator<Bid> TOP_FIRST = LATEST_FIRST
-            .thenComparing(bid -> !bid.entry().isWithdrawal(0))
-            .thenComparing(bid -> bid.slot().toString());
-
-    private static final Comparator<Copy> STANDING_FIRST = Comparator.comparing(Copy::bid, TOP_FIRST);
 
     private final Cluster cluster;
     private final Listing listing;
@@ -49,13 +40,13 @@ final class NaiveTally {
     /** Each slot's earliest well-signed copy, or else its earliest. */
     private final Map<Digest, Copy> counted = new LinkedHashMap<>();
 
-    private final List<Bid> sweeps;
+    private final NaiveLots history;
     private final Map<Copy, Status> statuses = new HashMap<>();
     private final Map<String, Long> fundsLeft;
     private final List<LotResult> lots = new ArrayList<>();
     private final List<RevealedRow> rows;
 
-    NaiveTally(Cluster cluster, Sale sale, Books.Admitted admitted, List<Copy> cut) {
+    NaiveTally(Cluster cluster, Sale sale, Edition rules, Books.Admitted admitted, List<Copy> cut) {
         this.cluster = cluster;
         this.listing = sale.listing();
         this.market = new NaiveMarket(listing, cluster.shards());
@@ -68,12 +59,14 @@ final class NaiveTally {
         this.sets = new NaiveSets(counted.values().stream()
                 .filter(copy -> isWellSigned(copy.bid()))
                 .toList());
-        this.sweeps = counted.values().stream()
+        List<Bid> sweeps = counted.values().stream()
                 .map(Copy::bid)
                 .filter(bid -> bid.entry().scope(0).equals(Scope.SWEEP))
                 .filter(bid -> counts(bid) || !sets.rowOf(bid.slot()).equals(bid.slot()))
                 .toList();
         counted.values().removeIf(copy -> copy.bid().entry().isCommit(0));
+        this.history = new NaiveLots(
+                counted.values().stream().map(Copy::bid).filter(this::counts).toList(), sweeps, rules.has(Edition.V5));
         counted.values().stream()
                 .sorted(Comparator.comparing(sets::rank))
                 .forEach(copy -> statuses.put(copy, judge(copy)));
@@ -125,13 +118,8 @@ final class NaiveTally {
         return admitted.bars().containsKey(bid.entry().key(0));
     }
 
-    /** Whether both count, and are values of one line. */
-    boolean shareALine(Bid one, Bid other) {
-        return counts(one)
-                && counts(other)
-                && account(one).equals(account(other))
-                && one.entry().lot(0) == other.entry().lot(0)
-                && one.line().equals(other.line());
+    NaiveLots history() {
+        return history;
     }
 
     /** It must be called in rank order, which is the order in which bids take their deposits. */
@@ -146,10 +134,7 @@ final class NaiveTally {
         if (!counts(bid)) {
             return sets.isIncomplete(bid) ? Status.INCOMPLETE : Status.LOT_WITHDRAWN;
         }
-        boolean stands = line(bid).stream().limit(1).anyMatch(copy::equals)
-                && (bid.revision() == 0
-                        ? beside(bid).allMatch(other -> other.equals(bid) || hasLapsed(other))
-                        : sweepsAfter(bid).isEmpty());
+        boolean stands = history.stands(bid);
         if (bid.entry().isWithdrawal(0)) {
             return stands ? Status.APPLIED : Status.VOID;
         }
@@ -186,72 +171,10 @@ final class NaiveTally {
                 .toList();
     }
 
-    /** From its top down, as far as no sweep parts it. It is empty for an entry that does not count, or has lapsed. */
-    private List<Copy> line(Bid bid) {
-        return counted.values().stream()
-                .filter(other -> shareALine(bid, other.bid()) && !hasLapsed(bid) && !hasLapsed(other.bid()))
-                .filter(other -> sweepsAfter(bid).equals(sweepsAfter(other.bid())))
-                .sorted(STANDING_FIRST)
-                .toList();
-    }
-
-    /** Those that end the entry, and put nothing of their own date on its line. */
-    private List<Bid> sweepsAfter(Bid bid) {
-        return sweepsOver(bid)
-                .filter(sweep -> LATEST_FIRST.compare(sweep, bid) < 0)
-                .filter(sweep -> empties(sweep, bid))
-                .toList();
-    }
-
-    private Stream<Bid> sweepsOver(Bid bid) {
-        return sweeps.stream()
-                .filter(sweep -> sweep.entry().key(0).equals(bid.entry().key(0)))
-                .filter(sweep -> sweep.entry().isCommit(0)
-                        || sweep.entry().lot(0) == bid.entry().lot(0));
-    }
-
-    private boolean empties(Bid sweep, Bid onLine) {
-        return beside(onLine).noneMatch(other -> LATEST_FIRST.compare(sweep, other) == 0 && !hasLapsed(other));
-    }
-
-    boolean hasLapsed(Bid bid) {
-        if (!(bid.entry().scope(0) instanceof Scope.Conditional(long seen, boolean isSuccessor))) {
-            return false;
-        }
-        return beside(bid)
-                        .filter(other -> other.revision() > seen && TOP_FIRST.compare(bid, other) < 0)
-                        .filter(other -> isSuccessor ? breaks(other) : !isSameBid(other, bid))
-                        .anyMatch(other -> !hasLapsed(other))
-                || sweepsOver(bid)
-                        .anyMatch(sweep ->
-                                sweep.revision() > seen && LATEST_FIRST.compare(bid, sweep) < 0 && empties(sweep, bid));
-    }
-
-    private static boolean isSameBid(Bid earlier, Bid later) {
-        return !earlier.entry().isWithdrawal(0)
-                && earlier.entry().mark(0) == later.entry().mark(0);
-    }
-
-    private boolean breaks(Bid bid) {
-        return !(bid.entry().scope(0) instanceof Scope.Conditional)
-                && (bid.entry().isWithdrawal(0)
-                        || beside(bid)
-                                .filter(other -> TOP_FIRST.compare(bid, other) < 0 && !hasLapsed(other))
-                                .min(TOP_FIRST)
-                                .filter(below -> isSameBid(below, bid)
-                                        && sweepsOver(bid)
-                                                .noneMatch(sweep -> LATEST_FIRST.compare(bid, sweep) < 0
-                                                        && LATEST_FIRST.compare(sweep, below) < 0))
-                                .isEmpty());
-    }
-
-    private Stream<Bid> beside(Bid bid) {
-        return counted.values().stream().map(Copy::bid).filter(other -> shareALine(bid, other));
-    }
-
     private Rank tieRank(Copy standing) {
         Bid bid = standing.bid();
-        return line(bid).stream()
+        return history.downFrom(bid)
+                .map(below -> Objects.requireNonNull(counted.get(below.slot())))
                 .takeWhile(below -> below.bid().cents() == bid.cents()
                         && below.bid().megawatts() == bid.megawatts()
                         && deposit(below.bid()) == deposit(bid))
@@ -299,10 +222,7 @@ final class NaiveTally {
                 counts(bid) && opens(bid) ? Amounts.money(bid.cents()) : Optional.empty(),
                 new Money(deposit(bid)),
                 sets.rank(copy),
-                line(bid).stream()
-                        .filter(other -> STANDING_FIRST.compare(other, copy) > 0)
-                        .map(below -> below.bid().slot())
-                        .findFirst(),
+                history.downFrom(bid).skip(1).map(Bid::slot).findFirst(),
                 Optional.of(new RevealedRow.Megawatts(bid.megawatts(), market.filledMw(copy)))
                         .filter(mw -> mw.quantity() > 0 && counts(bid) && opens(bid)),
                 Objects.requireNonNull(statuses.get(copy)));
