@@ -105,6 +105,8 @@ public final class Replies {
     public record InheritedName(boolean used) {}
 
     /**
+     * What a cluster that has handed over must know of a key.
+     *
      * @param barred whether the key asked about is revoked, or is a suspended account's
      * @param first if it is an account's present key, that account's first, by which earlier clusters know it
      */
