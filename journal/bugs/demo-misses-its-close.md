@@ -4,11 +4,14 @@ Found by a model reviewer, on four cores.
 
 **Cause.** Bidding lasted 12 s on any machine, while 21 cold validators share the cores and the nine bids go one after another.
 
-**Fix, in part.** The demo first times the same bids in a trial auction, which it cancels, and allows twice that. On four cores it then chose 31 s, and all nine bids had receipts.
+| attempt, one run each, on cores that others also used | outcome |
+| --- | --- |
+| time the same bids in a trial auction, and allow twice that | on four cores it chose 31 s, and all nine had receipts. On two, the start took 162 s and the trial timed out |
+| the same with only the quick compiler | on two cores the start took 86 s, and a bid took 2 to 29 s |
+| the trial, and 4 validators on fewer than 8 cores | on two cores all nine had receipts, and the whole demo took 37 s |
 
-**Left.** On two cores, which a test suite was also using, 4.0.0 got no receipt at all. With the fix the trial ended in "no answer came in time".
-Two idle cores have not been tried. Each of these is one run.
+**Fix.** The last. The demo says so, and `--validators 21` still starts them all.
 
-**Cost.** The trial's time, and a cancelled auction on the board of `demo --keep`.
+**Cost.** The trial's time, a cancelled auction on the board of `demo --keep`, and a smaller cluster on a small machine.
 
-**Test.** None shows it, since it takes starved cores.
+**Test.** `web/test/demo.test.ts` tells the JVM that it has two cores. It does not starve them.

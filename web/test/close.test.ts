@@ -58,6 +58,8 @@ test("asking too late for the amount that stands is not said to have a receipt",
     await press(desk, "Replace");
     return desk;
   });
+  // The table may hear of the refusal, and say so below, before the answer comes.
+  await desk.getByRole("alert").filter({ hasText: "has closed" }).first().waitFor();
   assert.match(await desk.getByRole("alert").first().innerText(), /has closed/);
 });
 

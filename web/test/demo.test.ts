@@ -14,3 +14,12 @@ test("demo --keep prints a working board and desk, and cluster down stops the de
   await market.gavel("cluster", "down");
   await assert.rejects(fetch(desk));
 });
+
+test("on two cores the demo starts no more validators than they can carry, and every bid gets in", async (t) => {
+  const market = new Market();
+  t.after(() => market.close());
+  Object.assign(market.env, { GAVEL_JAVA_OPTS: "-XX:ActiveProcessorCount=2" });
+  const printed = await market.gavel("demo");
+  assert.match(printed, /Starting 4 validator processes/);
+  assert.equal(printed.match(/sign its receipt/g)?.length, 9, printed);
+});

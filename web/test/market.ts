@@ -27,7 +27,7 @@ export class Market {
   readonly dir = mkdtempSync(join(tmpdir(), "gavel-web-"));
   /** Script errors, breaches of the content policy, and requests to another host, from every page, and the local servers' exceptions. */
   readonly faults: string[] = [];
-  private readonly env = {
+  readonly env = {
     ...process.env,
     GAVEL_CLUSTER: join(this.dir, "gavel-cluster/validator-1/cluster.json"),
     GAVEL_EXCHANGE_KEY: join(this.dir, "gavel-cluster/exchange.key"),

@@ -19,13 +19,20 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
         description = "Start validators on this machine, hold the key ceremony and a small auction, and stop them.",
         footer = "  gavel demo --keep")
 public final class DemoCommand extends Action {
+    /** Every validator checks every other's votes, so their work grows with the square of their number. */
+    private static final int CORES_FOR_ALL = 8;
+
+    private static final int FEW = 4;
+
     @Option(names = "--keep", description = "Leave the cluster up, in --dir, with a board and a desk to bid at.")
     private boolean keep;
 
@@ -35,8 +42,18 @@ public final class DemoCommand extends Action {
     @Mixin
     private ClusterSize size = new ClusterSize();
 
+    @Spec
+    private CommandSpec command;
+
     @Override
     protected Exit run() throws Exception {
+        if (!command.commandLine().getParseResult().hasMatchedOption("--validators")
+                && !command.commandLine().getParseResult().hasMatchedOption("--threshold")
+                && Runtime.getRuntime().availableProcessors() < CORES_FOR_ALL) {
+            say("%d validators on one machine need %d cores, so this demo has %d."
+                    .formatted(size.validators, CORES_FOR_ALL, FEW));
+            size.validators = FEW;
+        }
         if (keep) {
             StandingCluster standing = place.up(size, 1, this::say);
             ClusterFolder folder = standing.folder();
