@@ -1,4 +1,5 @@
 /** Lines, against the vectors of Java's LineVectorsTest and against validators that are played here. */
+
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
@@ -7,6 +8,7 @@ import { Clock } from "../src/client/clock.ts";
 import { Delivery } from "../src/client/delivery.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
+import { withStates } from "../src/client/states.ts";
 import { cents, drawing } from "./vectors.ts";
 
 const vectors = JSON.parse(
@@ -46,9 +48,21 @@ function playing(play: (turn: number) => Played | undefined): gavel.Client {
     if (path.includes("/receipts")) {
       return { status: 200, body: gavel.Answers.encode({ certificates: [], answers: [] }) };
     }
+    const info = {
+      id: auction,
+      name: "day",
+      closeNs: clockNs,
+      lots: 4,
+      stage: "closed",
+      edition: "v5",
+      withdrawn: undefined,
+      reason: undefined,
+    } as const;
     if (path.endsWith(auction)) {
-      const info = { id: auction, name: "day", closeNs: clockNs, lots: 4, withdrawn: undefined, reason: undefined };
-      return { status: 200, body: gavel.AuctionInfo.encode({ ...info, stage: "closed" }) };
+      return { status: 200, body: gavel.AuctionInfo.encode(info) };
+    }
+    if (path.includes("auctions?")) {
+      return { status: 200, body: gavel.Auctions.encode({ auctions: [info], next: undefined }) };
     }
     if (!body) {
       const status = { cluster: cluster.id, validator: 1, shard: 0, clockNs, ready: true, leader: 1, logHeight: 0n };
@@ -153,7 +167,7 @@ test("a set's members are on their lines only if it is whole, and its commit is 
   const { members, commit } = sealer.set([1, 2].map((line) => ({ ...DRAFT, line, amountCents: 70n })));
   const amounts = async (...entries: gavel.Entry[]) =>
     (await playing(() => ({ timeMs: NOW_MS, entries })).lines(sealer)).map(({ top }) => top.amountCents);
-  assert.deepEqual(await amounts(old, ...members), [190n]);
+  assert.deepEqual(await amounts(old, ...members), [190n, 70n]);
   assert.deepEqual(await amounts(old, ...members.slice(0, 1), commit), [190n]);
   assert.deepEqual(await amounts(old, commit, ...members.toReversed()), [70n, 70n]);
 });
@@ -188,6 +202,82 @@ test("a conditional change overrides a price, and lapses after a withdrawal or u
   assert.deepEqual([word(2), word(2, { withdrawal: true }), word(2, { mark: "01" })].map(top), [3, 2, 2]);
 });
 
+test("marks, sweeps and conditions come to what they do in the tally, under either rules", () => {
+  const file = new URL("../../protocol/src/test/resources/mark-vectors.txt", import.meta.url);
+  const cases = readFileSync(file, "utf8").trim().split("\n");
+  assert.ok(cases.length >= 1_000);
+  for (const vector of cases) {
+    const [entries = "", ...outcomes] = vector.split("|");
+    const words = [...entries.matchAll(/(\d)([+-])(\d)([a-c]?)([!?>B]?)(\d?)@(\w+)/g)].map(
+      ([, time, sign, line, mark, scope, seen, slot = ""]): gavel.Word => ({
+        lot: 0,
+        line: Number(line),
+        revision: 10 + Number(time),
+        withdrawal: sign === "-",
+        depositCents: 0n,
+        amountCents: undefined,
+        slot,
+        mark: mark || undefined,
+        tag: scope === "B" ? "0000000000000001" : undefined,
+        sweeps: scope === "!",
+        seen: seen ? 10 + Number(seen) : undefined,
+        successor: scope === ">",
+      }),
+    );
+    const commits = words.filter(({ tag }) => tag).map((row) => ({ ...row, sweeps: true }));
+    const outcome = (hasMarks: boolean) =>
+      gavel
+        .lineValues([...words, ...commits], undefined, hasMarks)
+        .filter(({ top, sweptBy }) => !top.withdrawal && sweptBy.length === 0)
+        .map(({ top, earlier }) => [top, ...earlier].map((word) => words.indexOf(word)).join())
+        .join(" ");
+    assert.deepEqual([true, false].map(outcome), outcomes, vector);
+  }
+});
+
+test("while a book lacks its commit, every bid that it may change is in doubt", () => {
+  const sealer = sealerAt(NOW_MS);
+  const own = (entry: gavel.Entry) => ({ ...entry, ...headerOf(entry), rank: {} }) as gavel.OwnEntry;
+  const states = (placed: gavel.Entry[], staged: gavel.Entry[]) =>
+    withStates(gavel.lineValues(placed.map(own)), placed.map(own), staged.map(own)).map(({ state }) => state);
+  const old = sealer.bid(DRAFT);
+  const { members } = sealer.book([{ ...DRAFT, lot: 2 }]);
+  const later = sealer.bid({ ...DRAFT, lot: 1 });
+  assert.deepEqual(states([old, later], []), ["stands", "stands"]);
+  assert.deepEqual(states([old, later], members), ["unconfirmed", "stands", "unconfirmed"]);
+  const next = sealer.book([DRAFT]);
+  assert.deepEqual(states([old, ...next.members, next.commit], members), ["stands"]);
+});
+
+test("a bid with no line has a date, so only a later sweep ends it", () => {
+  const sealer = sealerAt(NOW_MS);
+  const bid = sealer.bid({ ...DRAFT, line: undefined });
+  const sweeps = [-1, 1].map((ms) => sealerAt(NOW_MS + ms).lotWithdrawal(DRAFT.lot));
+  const [value] = gavel.lineValues(
+    [bid, ...sweeps].map((entry) => ({ ...entry, ...headerOf(entry), amountCents: 0n })),
+  );
+  assert.deepEqual(
+    value?.sweptBy.map(({ slot }) => slot),
+    [sweeps[1]?.slot],
+  );
+  assert.equal(sealer.readBack(bid), undefined);
+});
+
+test("a reference is given to one bid of a lot, and keeps its first listing's mark", () => {
+  const sealer = sealerAt(NOW_MS);
+  const named = { ...DRAFT, reference: "a" };
+  sealer.follow([
+    { id: cluster.id, lots: ["north"] },
+    { id: auction, lots: ["x", "y", "z", "north"] },
+  ]);
+  const before = new gavel.Sealer(cluster, cluster.id, "hydro", hexToBytes(vectors.seed));
+  assert.equal(headerOf(sealer.bid(named)).mark, before.mark(0, "a"));
+  assert.throws(() => sealer.bid({ ...named, line: 2 }), /another line/);
+  assert.throws(() => sealer.book([named, { ...named, line: 2 }]), /another line/);
+  sealer.withdrawal(DRAFT);
+  assert.equal(headerOf(sealer.bid({ ...named, line: 2 })).line, 2);
+});
+
 test("what stands, how it ties and what is unfunded are Java's", () => {
   assert.ok(vectors.books.length > 0);
   for (const book of vectors.books) {
@@ -218,7 +308,7 @@ test("each change of a plain bid is on its line with a higher revision, whicheve
   let nowMs = EPOCH_MS + 5e10;
   const own = sealerWith({ passedMs: () => nowMs-- });
   const draft = { lot: 3, amountCents: 1n, depositCents: gavel.MAX_CENTS };
-  const original = own.bid(draft);
+  const original = sealerWith().bid(draft);
   const first = own.bid({ ...draft, replaces: original });
   const second = own.bid({ ...draft, replaces: original });
   const late = sealerAt(EPOCH_MS + 6e10 + 1023).bid({ ...draft, replaces: original });

@@ -5,15 +5,16 @@ import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { Downloads } from "./downloads.ts";
-import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { commitOf, type Entry, headerOf, type Line } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { overLimit } from "./limit.ts";
-import { type LineValue, lineage, lineValues } from "./lines.ts";
+import { type LineValue, type ListedLots, lineage, lineValues, placesOf } from "./lines.ts";
 import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
 import { Rota } from "./rota.ts";
 import { type Draft, dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import { onLines, type SealedSet } from "./sets.ts";
+import { type OwnEntry, type OwnLine, withStates } from "./states.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import { compareRanks, type RevealedRow } from "./verify.ts";
 
@@ -24,28 +25,6 @@ const POLL_MS = 4_000;
 const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
-
-/** One of the account's entries. It has a rank if it has a receipt, or if its set's commit has one. */
-export type OwnEntry = Entry &
-  Header & { amountCents: bigint | undefined; megawatts: number | undefined; rank: Rank | undefined };
-
-/** A line is `unconfirmed` while its last word has no receipt. That word may never count, and `place` gets it one. */
-export interface OwnLine extends LineValue<OwnEntry> {
-  state: "stands" | "unfunded" | "withdrawn" | "unconfirmed" | "lot_withdrawn" | "cancelled";
-}
-
-type ListedLots = { id: Hex; lots: string[] };
-
-function stateOf({ top, sweptBy, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {
-  if (sweptBy.some(({ rank }) => rank) || (top.withdrawal && top.rank)) {
-    return "withdrawn";
-  }
-  if (!top.rank || sweptBy.length > 0) {
-    return "unconfirmed";
-  }
-
-  return unfunded ? "unfunded" : "stands";
-}
 
 /** Uses a whole cluster, and trusts no single validator. */
 export class Client {
@@ -116,14 +95,16 @@ export class Client {
    * @param fundsCents what the account's deposits may add up to, or its exposure under a credit limit
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
-    const [holdings, info] = await Promise.all([
+    const [holdings, info, listings] = await Promise.all([
       this.time.readWith(() =>
         ofQuorum(this.cluster, this.rota.validators, (validator) =>
           holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
         ),
       ),
       this.auction(sealer.auction),
+      this.lotsOfLineage(sealer.auction),
     ]);
+    sealer.follow(listings);
     const entries = unite(this.cluster, holdings);
     // Also the members of a set that has no commit yet, since that may still come.
     for (const entry of entries) {
@@ -131,31 +112,44 @@ export class Client {
     }
     const placed = onLines(entries);
     const ranks = await this.ranks([...new Set(placed.values())]);
-    const own = [...placed].map(([entry, proof]): OwnEntry => {
+    const opened = (entry: Entry, proof = entry): OwnEntry => {
       const { amountCents, megawatts } = sealer.read(entry) ?? {};
       return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
-    });
+    };
+    const own = [...placed].map(([entry, proof]) => opened(entry, proof));
+    const hasMarks = info.edition !== undefined;
+    const unlimited = (some: OwnEntry[]) => lineValues(some, undefined, hasMarks);
     own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
     if (info.stage === "cancelled") {
-      return lineValues(own).map((value) => ({ ...value, state: "cancelled" }));
+      return unlimited(own).map((value) => ({ ...value, state: "cancelled" }));
     }
     const withdrawnLots = new Set(info.withdrawn);
     const isOut = (entry: OwnEntry) => withdrawnLots.has(entry.lot) && !commitOf(entry);
     const live = own.filter((entry) => !isOut(entry));
-    const values = fundsCents === undefined ? lineValues(live) : await this.funded(sealer.auction, live, fundsCents);
+    const values =
+      fundsCents === undefined ? unlimited(live) : await this.funded(sealer.auction, live, fundsCents, hasMarks);
+    const staged = entries
+      .filter((entry) => !placed.has(entry) && !commitOf(entry))
+      .map((entry) => opened(entry))
+      .filter((member) => !isOut(member));
     return [
-      ...values.map((value) => ({ ...value, state: stateOf(value) })),
-      ...lineValues(own.filter(isOut)).map((value): OwnLine => ({ ...value, state: "lot_withdrawn" })),
+      ...withStates(values, live, staged),
+      ...unlimited(own.filter(isOut)).map((value): OwnLine => ({ ...value, state: "lot_withdrawn" })),
     ];
   }
 
-  private async funded(auction: Hex, inRankOrder: OwnEntry[], fundsCents: bigint): Promise<LineValue<OwnEntry>[]> {
+  private async funded(
+    auction: Hex,
+    inRankOrder: OwnEntry[],
+    fundsCents: bigint,
+    hasMarks: boolean,
+  ): Promise<LineValue<OwnEntry>[]> {
     const { rules, lots } = await this.listing(auction);
     if (rules?.collateral !== "limit") {
-      return lineValues(inRankOrder, fundsCents);
+      return lineValues(inRankOrder, fundsCents, hasMarks);
     }
 
-    const values = lineValues(inRankOrder);
+    const values = lineValues(inRankOrder, undefined, hasMarks);
     const topsByTie = new Map(values.filter(({ sweptBy }) => sweptBy.length === 0).map(({ tie, top }) => [tie, top]));
     const bids = inRankOrder.flatMap((entry) => topsByTie.get(entry) ?? []).filter(({ withdrawal }) => !withdrawal);
     const unfunded = overLimit(bids, fundsCents, lots);
@@ -170,12 +164,12 @@ export class Client {
    */
   async furtherLine(sealer: Sealer, words: Omit<Draft, "depositCents">, twin = 0): Promise<Line> {
     const listings = await this.lotsOfLineage(sealer.auction);
-    const name = listings.at(-1)?.lots[words.lot] ?? "";
-    const first = listings.find(({ lots }) => lots.includes(name));
+    const [first] = listings.length > 1 ? placesOf(listings, words.lot) : [{ id: sealer.auction, lot: words.lot }];
     check(first !== undefined, `the auction has no lot at position ${words.lot}`);
-    return sealer.furtherLineFrom(first.id, { ...words, lot: first.lots.indexOf(name) }, twin);
+    return sealer.furtherLineFrom(first.id, { ...words, lot: first.lot }, twin);
   }
 
+  /** The lots are left out if there was no postponement. */
   private async lotsOfLineage(auction: Hex): Promise<ListedLots[]> {
     if (this.lineage.at(-1)?.id !== auction) {
       const agreed = this.agreement();
@@ -187,7 +181,10 @@ export class Client {
         throw new Error(`no ${this.cluster.overlap} validators agree on the listings before ${auction}`);
       }
       this.lineage = await Promise.all(
-        ids.map(async (id) => ({ id, lots: (await this.listing(id)).lots.map(({ name }) => name) })),
+        ids.map(async (id) => ({
+          id,
+          lots: ids.length > 1 ? (await this.listing(id)).lots.map(({ name }) => name) : [],
+        })),
       );
     }
     return this.lineage;

@@ -32,6 +32,7 @@ const SUCCESSOR = 64;
 const MAX_LOT = 0xffff;
 const LINE_DIGITS = 32;
 
+export const NO_MARK: Hex = "00".repeat(8);
 export const NO_TAG: Hex = "00".repeat(8);
 
 /** A bid or a withdrawal, ready to send. Keep it until it has a receipt: a retry must send these very bytes. */

@@ -1,12 +1,14 @@
 export { type Bulletin, verifyBulletin } from "./bulletin.ts";
-export { Client, type OwnEntry, type OwnLine } from "./client.ts";
+export { Client } from "./client.ts";
 export type { Clock } from "./clock.ts";
 export { Cluster, type Member } from "./cluster.ts";
 export { decode, type Hex, Invalid, MAX_CENTS } from "./codec.ts";
 export { type Entry, type Header, headerOf, type Line } from "./entry.ts";
-export { type LineValue, lineValues, type Word } from "./lines.ts";
+export type { Word } from "./history.ts";
+export { type LineValue, lineValues } from "./lines.ts";
 export * from "./records.ts";
 export { type Draft, type Place, readSeed, revisionAt, Sealer } from "./sealer.ts";
 export type { SealedSet } from "./sets.ts";
+export type { OwnEntry, OwnLine } from "./states.ts";
 export { type Fate, TIMEOUT_MS, type Transport, Unsent, Validator, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
 export * from "./verify.ts";

@@ -1,6 +1,6 @@
 /** Which of an account's bids its funds cover under a credit limit, by the tally's rule. */
 import { check } from "./codec.ts";
-import type { Word } from "./lines.ts";
+import type { Word } from "./history.ts";
 import type { Listing } from "./records.ts";
 
 /**

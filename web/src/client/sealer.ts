@@ -12,6 +12,7 @@ import {
   datedHeader,
   ENTRY_BYTES,
   headerOf,
+  NO_MARK,
   PROOF_AT,
   plainHeader,
   SALT_AT,
@@ -23,7 +24,7 @@ import {
 } from "./entry.ts";
 import { Envelopes, scalar } from "./envelope.ts";
 import { hash } from "./hash.ts";
-import { lineId } from "./lines.ts";
+import { type ListedLots, lineId, placesOf } from "./lines.ts";
 import { Chain, Links, masked } from "./links.ts";
 import { Digest, EntryQuestion, type QuestionBody } from "./records.ts";
 import { type SealedSet, slotsHash } from "./sets.ts";
@@ -37,7 +38,7 @@ const MAX_MEGAWATTS = 2 ** 31 - 1;
 const PADDING = new Uint8Array(16);
 const NO_MESSAGE = new Uint8Array(PROOF_AT - BODY_AT);
 
-const NO_MARK: Hex = "00".repeat(8);
+const LINE_BYTES = 16;
 
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
 export const untaken = new WeakSet<Entry>();
@@ -57,7 +58,7 @@ export interface Place {
   reference?: string;
 }
 
-/** With neither `line` nor `replaces` it is a plain bid, which is write-only and stands beside all others. */
+/** With neither `line` nor `replaces` it is write-only, and takes a line of its own beside all others. */
 export interface Draft extends Omit<Place, "line"> {
   /** The bid becomes this line's value, in place of any that it had. */
   line?: Line;
@@ -107,6 +108,9 @@ export class Sealer {
   private readonly revisions = new Map<string, number>();
   /** By line, the mark of the bid that has that revision. */
   private readonly marks = new Map<string, Hex>();
+  /** By mark, where it has sealed or seen that at the highest revision. */
+  private readonly marked = new Map<Hex, Noted>();
+  private listings: ListedLots[] = [];
 
   /** @param clock from `Client.clock`. Without one it seals only plain bids */
   constructor(
@@ -127,6 +131,9 @@ export class Sealer {
     const plaintext = messageOf(draft);
     if (line === undefined && !replaces) {
       check(!reference, "a bid with a reference needs a line");
+      if (this.clock) {
+        return this.bid({ ...draft, line: bytesToHex(random(LINE_BYTES)), writeOnly: true }, random);
+      }
       const plain = this.seal(plainHeader(lot, this.key, depositCents), plaintext, true, random);
       this.see(plain);
       return plain;
@@ -134,6 +141,7 @@ export class Sealer {
     const place = this.placeOf(replaces ?? { lot, line: line as Line, reference });
     check(place.lot === lot && (!replaces || line === undefined), "a replacement keeps its bid's lot and line");
     const mark = reference === undefined ? place.mark : this.mark(lot, reference);
+    this.checkReferences([{ ...place, reference }], [place]);
     const header = this.header({ ...place, mark, withdrawal: false, depositCents }, plaintext, random);
     return this.seal(header, plaintext, draft.writeOnly ?? false, random);
   }
@@ -195,6 +203,7 @@ export class Sealer {
     ];
     check(values.length > 0, "a set needs a member");
     check(new Set(values.map(lineId)).size === values.length, "a set has one value for each line");
+    this.checkReferences(bids, sweeps ? undefined : values);
     check(!bids.some((bid: Draft) => bid.writeOnly), "a set's bids cannot be write-only");
     const revision = values.reduce(
       (highest, value) => Math.max(highest, this.nextRevision(value, sweeps ? "any" : undefined)),
@@ -252,14 +261,44 @@ export class Sealer {
     if (names.includes(id) && revision >= (this.revisions.get(id) ?? 0)) {
       this.marks.set(id, withdrawal ? NO_MARK : mark);
     }
+    if (names.includes(id) && revision >= (this.marked.get(mark)?.revision ?? 0)) {
+      this.marked.set(mark, { lot, line, revision, mark, withdrawal });
+    }
     for (const name of names) {
       this.revisions.set(name, Math.max(revision, this.revisions.get(name) ?? 0));
     }
   }
 
-  /** What stands for a reference in a header. Only the key can work it out. */
+  /** Takes the listings that its auction has had, since a reference keeps its mark through postponements. */
+  follow(listings: ListedLots[]): void {
+    this.listings = listings;
+  }
+
+  /** What stands for a reference in a header: the mark that it already has, or else the first listing's. Only the key can work it out. */
   mark(lot: number, reference: string): Hex {
-    return reference ? this.secret("reference-mark", int.encode(lot), text.encode(reference)).slice(0, 16) : NO_MARK;
+    const marks = (reference ? [...placesOf(this.listings, lot).slice(0, -1), { id: this.auction, lot }] : []).map(
+      (listed) =>
+        hash("reference-mark", this.#seed, listed.id, int.encode(listed.lot), text.encode(reference)).slice(0, 16),
+    );
+    return marks.find((mark) => this.marked.has(mark)) ?? marks[0] ?? NO_MARK;
+  }
+
+  /**
+   * A reference names one bid, so giving it to a second would end the first.
+   *
+   * @param changed the lines that get new values together with these bids, or undefined for all
+   */
+  private checkReferences(bids: Place[], changed: Place[] | undefined): void {
+    const marks = bids.flatMap(({ lot, reference }) => (reference ? [this.mark(lot, reference)] : []));
+    const lines = changed && new Set(changed.map(lineId));
+    const staysElsewhere = (mark: Hex) => {
+      const last = this.marked.get(mark);
+      return last && lines && !lines.has(lineId(last)) && this.markOn(last) === mark;
+    };
+    check(
+      new Set(marks).size === marks.length && !marks.some(staysElsewhere),
+      "another line of the lot has this reference: give each bid its own, or withdraw that one first",
+    );
   }
 
   /** What `Client.furtherLine` gives if `first` is the first listing that had the lot, and `lot` its position there. */

@@ -73,7 +73,6 @@ class FormerLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
     void aBookEndsAPlainBidThatNoReadHasShown() {
         check("""
                 other sealer held> add north 90
@@ -84,7 +83,6 @@ class FormerLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
     void aProgramsWithdrawalOfALotEndsAPlainBid() {
         check("""
                 other sealer> add north 90

@@ -248,11 +248,11 @@ class WrongBidTest {
                 """);
     }
 
-    /** Whether a lot's withdrawal ends a plain bid is for {@link FormerLimitsTest}. Either way, the list must agree with the tally. */
+    /** A lot's withdrawal does not end a plain bid, and the list must agree with the tally. */
     @Test
     void aPlainBidBeneathALapsedChangeIsListedAsTheTallyHasIt() {
         Played list = Oracle.play(Transcript.steps("""
-                other sealer> add north 90
+                other sealer> add north 90 undated
                 main> list
                 other sealer> withdraw north
                 main outage> replace north 20

@@ -24,7 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** Bids on a line, or with no line and so no date, or withdraws a lot. It seals what the TypeScript client would without a read. */
+/** Bids on a line, or with none, or withdraws a lot. It seals what the TypeScript client would without a read,
+ * or for the reference {@code undated}, without a clock. */
 record SealerDoor(Path clusterFile, Path folder) implements Door {
     @Override
     public Answer give(Step.Command command, Map<Row, String> slots) {
@@ -46,13 +47,21 @@ record SealerDoor(Path clusterFile, Path folder) implements Door {
         int lot = Row.LOTS.indexOf(row.lot());
         Money amount = Performance.euros(row.ask().price());
         Money deposit = Performance.euros(Performance.DEPOSIT);
-        if (row.ask().isPresent() && row.line() == 0) {
+        if (row.reference().equals("undated")) {
             return bidding.sealer()
                     .bids(
                             List.of(new Sealer.Draft(bidder, lot, amount, deposit, Optional.empty())),
                             new SecureRandom());
         }
         Revision now = Futures.await(bidding.revision());
+        if (row.ask().isPresent() && row.line() == 0) {
+            SecureRandom random = new SecureRandom();
+            Line ofItsOwn = new Line(random.nextLong(), random.nextLong());
+            return bidding.sealer()
+                    .sealWriteOnly(
+                            List.of(Sealer.Value.bid(bidder, lot, ofItsOwn, now, Entries.NO_MARK, amount, deposit)),
+                            random);
+        }
         Sealer.Value value = row.ask().isPresent()
                 ? Sealer.Value.bid(bidder, lot, Line.numbered(row.line()), now, Entries.NO_MARK, amount, deposit)
                 : Sealer.Value.withdrawal(bidder, lot, Line.FIRST, now, Entries.NO_MARK)

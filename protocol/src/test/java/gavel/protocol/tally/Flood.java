@@ -81,6 +81,10 @@ final class Flood {
         return havingSeen(ms).flagged(SUCCESSOR);
     }
 
+    Flood marked(long mark) {
+        return edit(bytes -> bytes.putLong(Entries.MARK_AT, mark));
+    }
+
     Flood linkedTo(int place) {
         return edit(bytes -> bytes.putLong(Entries.LINK_AT, Link.position(LANE, place)));
     }

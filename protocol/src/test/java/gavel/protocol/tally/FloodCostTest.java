@@ -38,6 +38,10 @@ class FloodCostTest {
         SWEEPS_ALONG_ONE_LINE,
         CONDITIONAL_LINES,
         SUCCESSORS_ON_ONE_LINE,
+        ONE_MARK_FROM_LINE_TO_LINE,
+        ONE_MARK_ON_ALL_LINES_AT_ONCE,
+        WITHDRAWALS_BY_MARK_OVER_ANOTHER_BID,
+        LAPSES_OVER_A_LONG_RUN,
         ONE_LARGE_BOOK,
         MANY_SMALL_BOOKS,
         ONE_BOOK_COMMITTED_OFTEN,
@@ -123,6 +127,14 @@ class FloodCostTest {
                         i % 2 == 0 ? flood.withdrawal(0, i).sweeping() : flood.bid(0, i);
                     case CONDITIONAL_LINES -> flood.bid(i, 1).havingSeen(0);
                     case SUCCESSORS_ON_ONE_LINE -> flood.bid(0, i).succeeding(i / 2);
+                    case ONE_MARK_FROM_LINE_TO_LINE -> flood.bid(i, entries - i).marked(1);
+                    case ONE_MARK_ON_ALL_LINES_AT_ONCE ->
+                        flood.bid(i, i < half ? 1 : 2).marked(1);
+                    case WITHDRAWALS_BY_MARK_OVER_ANOTHER_BID ->
+                        i < half
+                                ? flood.bid(i, i).marked(i)
+                                : flood.withdrawal(1, i).havingSeen(0).marked(2 + i - half);
+                    case LAPSES_OVER_A_LONG_RUN -> flood.bid(1, i).havingSeen(0).marked(i < half ? 0 : 1);
                     case ONE_LARGE_BOOK ->
                         i + 1 < entries
                                 ? flood.bid(i, 0).inSet(i)

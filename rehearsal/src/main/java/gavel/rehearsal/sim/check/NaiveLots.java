@@ -70,7 +70,9 @@ final class NaiveLots {
     /** Whether the first is a later word on the second's line or for its mark. */
     boolean supersedes(Bid later, Bid bid) {
         return later.revision() > bid.revision()
-                && Stream.concat(line(bid).filter(_ -> onItsLine.contains(bid.slot())), namesakes(bid).filter(_ -> isBid(bid)))
+                && Stream.concat(
+                                line(bid).filter(_ -> onItsLine.contains(bid.slot())),
+                                namesakes(bid).filter(_ -> isBid(bid)))
                         .anyMatch(other -> other.slot().equals(later.slot()));
     }
 

@@ -1,0 +1,208 @@
+package gavel.core.admission;
+
+import static gavel.core.bidding.Batches.ACCOUNT;
+import static gavel.core.bidding.Batches.bid;
+import static gavel.core.bidding.Batches.slot;
+import static gavel.core.bidding.Batches.withdrawal;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.core.bidding.Batches;
+import gavel.core.receipt.SlotIndex;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LotHistory;
+import gavel.protocol.bid.LotHistory.Said;
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Sealer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The funds that a {@link Book} holds for bids with marks. */
+class MarksTest {
+    private static final VerifyingKey KEY = ACCOUNT.key().verifyingKey();
+
+    private final Random random = new Random(1);
+    private final Book book = BookTest.emptyBook(1);
+
+    @Test
+    void inAnyOrderItHoldsWhatTheRulesLeaveStanding() {
+        List<Entries> pool = pool(false);
+        for (int round = 0; round < 2_000; round++) {
+            Collections.shuffle(pool, random);
+            holdsWhatStands(pool.subList(0, 8));
+        }
+    }
+
+    @Test
+    void aBidWithNoMarkIsFreedByTheMarkThatItTookOver() {
+        List<Entries> pool = pool(true);
+        for (int round = 0; round < 2_000; round++) {
+            Collections.shuffle(pool, random);
+            NavigableMap<Long, Entries> inOrder = new TreeMap<>();
+            pool.subList(0, 8).forEach(entry -> inOrder.put(entry.revision(0), entry));
+            holdsWhatStands(List.copyOf(inOrder.values()));
+        }
+    }
+
+    @Test
+    void itIsHeldAgainIfALateEntryShowsThatItTookOverNone() {
+        holdsWhatStands(
+                List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), seal(byMark(2, 4, 7)), seal(withdrawal(1, 2, 0))));
+    }
+
+    @Test
+    void itHoldsEnoughWhicheverDoubtsAndConditionsCount() {
+        List<Entries> pool = pool(false);
+        IntStream.range(0, 40)
+                .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2)
+                        .with(new Scope.Conditional(Revision.LEAST + i % 7 / 2, i % 5 == 0)))));
+        for (int round = 0; round < 2_000; round++) {
+            Collections.shuffle(pool, random);
+            Book fresh = BookTest.emptyBook(round);
+            List<Entries> cut = new ArrayList<>();
+            for (Entries entry : pool.subList(0, 8)) {
+                boolean isCertain = random.nextBoolean();
+                if (isCertain) {
+                    fresh.count(slot(entry), entry, 0);
+                } else {
+                    fresh.hold(slot(entry), entry, 0);
+                }
+                if (isCertain || random.nextBoolean()) {
+                    cut.add(entry);
+                }
+                assertThat(fresh.heldCents(KEY)).isGreaterThanOrEqualTo(standingCents(cut));
+            }
+        }
+    }
+
+    @Test
+    void aWithdrawalByMarkHasTheRoomOfAWithdrawalOnlyWhileItsBidStands() {
+        count(seal(bid(1, 1, 8)));
+        count(seal(bid(2, 2, 7).with(new Scope.Conditional(0, false))));
+        Entries first = seal(byMark(1, 3, 7));
+        Entries second = seal(byMark(1, 4, 7));
+        assertThat(book.effect(slot(first), first, 0).kind()).isEqualTo(Book.Kind.WITHDRAWAL);
+        count(first);
+        assertThat(book.effect(slot(second), second, 0).kind()).isEqualTo(Book.Kind.GUARD);
+        assertThat(book.heldCents(KEY)).isEqualTo(bid(1, 1, 8).deposit().cents());
+    }
+
+    @Test
+    void aBidThatMovesFromLineToLineLeavesNoWalk() {
+        for (int line = 1; line < 200; line++) {
+            count(seal(bid(line, line, 7)));
+            assertThat(book.walks().isEmpty()).isTrue();
+            assertThat(book.heldCents(KEY))
+                    .isEqualTo(bid(line, line, 7).deposit().cents());
+        }
+    }
+
+    @Test
+    void aSetFreesItsMarksOtherLinesOnceItIsCommitted() {
+        count(seal(bid(1, 1, 7)));
+        Sealer.SealedSet set = Batches.SEALER.sealSet(List.of(bid(2, 2, 7)), random);
+        count(set.members());
+        assertThat(book.heldCents(KEY)).isEqualTo(bid(1, 1, 7).deposit().cents());
+        count(set.commit());
+        assertThat(book.heldCents(KEY)).isEqualTo(bid(2, 2, 7).deposit().cents());
+    }
+
+    @Test
+    void underTheEarlierRulesAMarkFreesNothing() {
+        Book old = new Book(new SlotIndex(1, PagedRows.Overflow.NONE), true, Edition.V4, 1, PagedRows.Overflow.NONE);
+        List<Entries> both = List.of(seal(bid(1, 1, 7)), seal(bid(2, 2, 7)));
+        both.forEach(entry -> old.count(slot(entry), entry, 0));
+        assertThat(old.heldCents(KEY))
+                .isEqualTo(
+                        both.stream().mapToLong(entry -> entry.depositCents(0)).sum());
+    }
+
+    private void count(Entries entry) {
+        book.count(slot(entry), entry, 0);
+    }
+
+    private static void holdsWhatStands(List<Entries> entries) {
+        Book fresh = BookTest.emptyBook(1);
+        for (int at = 0; at < entries.size(); at++) {
+            fresh.count(slot(entries.get(at)), entries.get(at), 0);
+            assertThat(fresh.heldCents(KEY)).isEqualTo(standingCents(entries.subList(0, at + 1)));
+        }
+    }
+
+    private List<Entries> pool(boolean withBareBids) {
+        List<Entries> pool = new ArrayList<>();
+        for (int i = 0; i < 150; i++) {
+            int line = random.nextInt(1, 4);
+            int ms = 2 * random.nextInt(1, 6);
+            long mark = random.nextInt(withBareBids ? 0 : 1, 3);
+            pool.add(seal(
+                    switch (random.nextInt(8)) {
+                        case 0 -> withdrawal(line, ms, random.nextInt(3));
+                        case 1 -> withdrawal(line, ms, 0).with(Scope.SWEEP);
+                        // The book keeps holding for a bid of the very same millisecond.
+                        case 2, 3 -> byMark(line, ms - 1, random.nextInt(1, 3));
+                        default -> bid(line, ms, mark);
+                    }));
+        }
+        return pool;
+    }
+
+    private static Sealer.Value bid(int line, int ms, long mark) {
+        return Sealer.Value.bid(
+                ACCOUNT,
+                0,
+                Line.numbered(line),
+                new Revision(Revision.LEAST + ms),
+                mark,
+                Money.ZERO,
+                new Money(100L * line + ms));
+    }
+
+    private static Sealer.Value withdrawal(int line, int ms, long mark) {
+        return Sealer.Value.withdrawal(ACCOUNT, 0, Line.numbered(line), new Revision(Revision.LEAST + ms), mark);
+    }
+
+    private static Sealer.Value byMark(int line, int ms, long mark) {
+        Sealer.Value withdrawal = withdrawal(line, ms, mark);
+        return withdrawal.with(Scope.byMark(withdrawal.revision()));
+    }
+
+    private Entries seal(Sealer.Value value) {
+        return Batches.SEALER.seal(List.of(value), random);
+    }
+
+    private static long standingCents(List<Entries> entries) {
+        List<Said<Entries>> upwards = entries.stream()
+                .sorted(Comparator.comparing(entry -> entry.precedence(0, slot(entry))))
+                .map(entry -> new Said<>(
+                        entry,
+                        entry.line(0, slot(entry)),
+                        entry.precedence(0, slot(entry)).date(),
+                        entry.isWithdrawal(0),
+                        entry.mark(0),
+                        entry.scope(0),
+                        false))
+                .toList();
+        NavigableMap<Precedence, Said<Entries>> sweeps = new TreeMap<>();
+        upwards.stream()
+                .filter(said -> said.scope().equals(Scope.SWEEP))
+                .forEach(said -> sweeps.put(said.date(), said));
+        return LotHistory.judge(upwards, LotHistory.Sweeps.of(sweeps), true, (_, _) -> true).stream()
+                .filter(LotHistory.Fate::stands)
+                .mapToLong(fate -> fate.entry().depositCents(0))
+                .sum();
+    }
+}
