@@ -76,7 +76,7 @@ final class Attempt {
         this.form = parts.blinds().form();
         this.skipped = parts.heads().needless(state.id);
         this.review = review;
-        this.answers = collect(List.of());
+        this.answers = collect(state.formerMembers());
     }
 
     ChunkState state() {

@@ -80,6 +80,7 @@ final class ChunkState {
 
     private Stage stage = new Uncombined();
     private boolean advancing;
+    private List<Integer> formerMembers = List.of();
 
     ChunkState(ChunkId id, Source source, List<Integer> order, int self, long foundNs) {
         this.id = id;
@@ -94,6 +95,11 @@ final class ChunkState {
 
     Stage stage() {
         return stage;
+    }
+
+    /** Those of a combination that was dropped. They may still have their shares. */
+    List<Integer> formerMembers() {
+        return formerMembers;
     }
 
     int headCount(Heads heads) {
@@ -140,6 +146,9 @@ final class ChunkState {
     void moveTo(Stage next) {
         if (stage instanceof Open || stage.getClass() == next.getClass()) {
             throw new IllegalStateException(id + " cannot go from " + stage + " to " + next);
+        }
+        if (stage instanceof Locked held && next instanceof Uncombined) {
+            formerMembers = held.combination().members();
         }
         stage = next;
     }

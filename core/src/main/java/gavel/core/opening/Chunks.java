@@ -45,6 +45,7 @@ final class Chunks {
     private final Map<Integer, Integer> foundByOwner = new HashMap<>();
     private final Deferral deferral;
     private final PagedRows.Overflow space;
+    private final KeptWork kept;
     private List<ChunkState> newlyOpen = new ArrayList<>();
     private @Nullable Heads seen;
     private boolean foundAll;
@@ -57,6 +58,7 @@ final class Chunks {
         this.lanes = lanes;
         this.turns = turns;
         this.space = self.heapSpace().of(auction.id());
+        this.kept = new KeptWork(space);
         this.deferral = new Deferral(self, auction.listing().closeNs());
     }
 
@@ -88,8 +90,9 @@ final class Chunks {
         return fresh;
     }
 
-    /** Ends the wait of the chunks that were held back for long enough. */
+    /** Ends the wait of the chunks that were held back for long enough, and gives up memory that is needed. */
     void releaseDue() {
+        kept.forgetIfCrowded();
         deferral.takeDue(turns.closed(), finder).forEach(this::makeDue);
     }
 
@@ -161,7 +164,12 @@ final class Chunks {
             return;
         }
         state.moveTo(next);
-        state.source.forgetWork();
+        if (next instanceof Open
+                || (next instanceof Locked && auction.cut(self.shard()).isPresent())) {
+            kept.forget(state.source);
+        } else {
+            kept.keep(state.source);
+        }
         uncombined.remove(state.id);
         locked.remove(state.id);
         deferral.remove(state);

@@ -46,7 +46,10 @@ final class Source {
         return new Bodies(run, locked.combination(), locked.openable(), needless);
     }
 
-    /** A chunk that has its combination needs that memory no more. */
+    int workBytes() {
+        return workings.heapBytes();
+    }
+
     void forgetWork() {
         workings = new Workings(key);
     }

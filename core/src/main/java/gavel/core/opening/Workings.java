@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.opening.Chunk;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The proofs that this validator has checked in one chunk, and its shares of those ciphertexts. Openers may ask for
- * different positions, and none is worked on twice. In a third of the validators it stays empty. For jobs alone.
+ * different positions, and none is worked on twice. In a third of the validators it stays empty. Only jobs may work on it.
  */
 final class Workings {
     private final ThresholdKey key;
@@ -26,8 +27,15 @@ final class Workings {
     /** Of the first so many valid ciphertexts. */
     private final Map<Form, Elements> shares = new EnumMap<>(Form.class);
 
+    private volatile int heapBytes;
+
     Workings(ThresholdKey key) {
         this.key = key;
+    }
+
+    /** A number for each position, and a u and a share for each that it has checked. It does not wait for a job. */
+    int heapBytes() {
+        return heapBytes;
     }
 
     synchronized Chunk checked(Run run, Places skipped) {
@@ -58,6 +66,8 @@ final class Workings {
             for (int i = 0; i < missing.length; i++) {
                 numbers[missing[i]] = known + i + 1;
             }
+            heapBytes = Integer.BYTES * numbers.length
+                    + 2 * Element.SIZE * checked.openable().count();
         }
         return checked;
     }

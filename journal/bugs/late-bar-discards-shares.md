@@ -1,0 +1,20 @@
+# A bar just before the close made the result late
+
+**Found by** an independent model tester of the core under load.
+
+**How it showed.** Four validators with one core each took 600,000 bids without links, of which one in 512 was a small account's. The exchange suspended that account 4 s before the close,
+and the result came after 44 s. With the order 12 s before the close it took 33 s. Suspending an account with no bids left it at 6 s. No bid was lost.
+
+**Cause.** `Chunks.dropMisfits` has a chunk combined again if it has one head of a barred key. `Source.forgetWork` has dropped the chunk's checks and shares by then, so all of its heads are worked on again.
+An account that bids through the day is in nearly every chunk. The bound on waiting work does not help, since the bids have been taken already. A revocation takes the same path.
+
+**Fix.** `KeptWork` keeps a chunk's checks and shares until the cut, so only the combination and its proof are made again. The opener asks the same members first, without which a fifth of the shares were still made anew. No message changes.
+
+| option that lost | why |
+| --- | --- |
+| the opener takes the barred heads out of the old claim, and its members confirm that | it needs all 14 of them, and a second way of dealing with liars |
+| keep the shares in the store | it writes twice a combination's bytes more in the rush, for an order that is rare |
+
+**Cost.** 68 bytes for each head that a validator has worked on, which the heap's budget counts. A process whose heap is nearly full, or that has restarted, lacks them and does the work again.
+
+**Test.** `LateBarTest`. The tester's version counted the shares that were sent after the order. They are still sent, so it now counts those that are made.
