@@ -59,6 +59,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |
 | [Fewer wakings and packets](thrift.md) | small messages ride on ticks; sweeps, one thread and slower waves lost |
 | [Protocol versions](protocol-versions.md) | a hello offers a range, so that validators can upgrade one at a time |
+| [Editions of the rules](editions.md) | how a running cluster changes its rules at one block, with no operator's step |
 | [Around the tick](around-the-tick.md) | the sync, thread crossings, signatures, encoding and HTTP, each against its roofline |
 | [The transport](transport.md) | Netty, with two links to each peer and an inbox for each validator |
 | [Frames](frames.md) | the Java client's requests leave HTTP, and what a bid and a connection cost |

@@ -42,3 +42,8 @@ The other tests of the core differ only in names, and in how entries and orders 
 
 `PostponedArchiveTest` expected a cancelled listing with no successor to be archived, which was [the bug](bugs/archived-before-relisting.md). It now expects both to stay.
 `ArchivedCancellationTest` settles a namesake before it archives the cancelled listing, and then checks what it did before.
+
+## Editions of the rules
+
+`OldReferenceTest` now runs on a whole ledger, through a snapshot and a handover. `LedgerModelTest`'s model let a payout take a later credit, as the ledger did, and no longer does.
+`RollingUpgradeTest` goes from protocol 5 to this build, and no longer from this build to an imagined one. Tests that pin an earlier release's digests give their rosters that release's edition.

@@ -4,7 +4,7 @@ Until 3.0.0 a hello named one version, and any other was refused. So nearly ever
 
 | option | why not, or why |
 | --- | --- |
-| a version in the control log, raised by an order | it would let rules change at one agreed point, but no release needs that yet. Not built |
+| a version in the control log, raised by an order | it would let rules change at one agreed point, but no release needed that yet. 5.0.0 has [editions](editions.md) |
 | TLS's own negotiation, ALPN | a refusal would not say what the other end speaks. Not built |
 | **the hello offers a range, and both take the newest in common** | built. It needs no further round trip, and both ends can name both ranges |
 

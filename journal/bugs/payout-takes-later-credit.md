@@ -6,4 +6,6 @@
 
 **Cause.** A charge leaves the waiting payouts at their ordered amounts, so their shortfall acts as a debt until they fall due.
 
-**Not fixed.** `LaterCreditTest` shows it.
+**Fix.** Under [the new rules](../editions.md), a credit first cuts the account's waiting payouts to its balance, the newest first. Doing that at the charge would have missed shortfalls from before the rules changed.
+
+**Test.** `LaterCreditTest`, and `LedgerModelTest`, whose model had the same mistake.

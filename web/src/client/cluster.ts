@@ -55,7 +55,7 @@ export class Cluster {
   constructor(json: string) {
     const file: ClusterFile = JSON.parse(json);
     check(file.format === "gavel-cluster", "this is not a gavel-cluster file");
-    check(file.version === 1, `the cluster file has format version ${file.version}, not 1`);
+    check([1, 2].includes(file.version), `the cluster file has format version ${file.version}, not 1 or 2`);
     check(fingerprint(file) === file.id, "the cluster file's content does not match its id");
     this.id = file.id;
     this.name = file.roster.name;

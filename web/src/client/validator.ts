@@ -26,6 +26,8 @@ export const WITHOUT_QUORUM = "gavel-without-quorum";
 /** Longer than a validator holds any request, but for entries in a long overload. Those keep their places without it. */
 export const TIMEOUT_MS = 15_000;
 const ROWS_PER_PAGE = 64;
+/** Names the newest rules that this client knows. */
+const EDITION = "edition=5";
 const NOT_YET = 204;
 const SERVER_ERROR = 500;
 const BUSY = 503;
@@ -116,20 +118,20 @@ export class Validator {
 
   /** Its word, but about the auction asked for: another would match its own listing, and may open sooner. */
   async auction(nameOrId: string): Promise<AuctionInfo> {
-    const info = await this.ask(AuctionInfo, 0, `/v1/auctions/${encodeURIComponent(nameOrId)}`);
+    const info = await this.ask(AuctionInfo, 0, `/v1/auctions/${encodeURIComponent(nameOrId)}?${EDITION}`);
     check(info.name === nameOrId || info.id === nameOrId, "the answer is about another auction");
     return info;
   }
 
   /** Its word, oldest first. */
   async auctions(from = 0): Promise<AuctionInfo[]> {
-    const { auctions, next } = await this.ask(Auctions, 0, `/v1/auctions?from=${from}`);
+    const { auctions, next } = await this.ask(Auctions, 0, `/v1/auctions?from=${from}&${EDITION}`);
     return next !== undefined && next > from ? auctions.concat(await this.auctions(next)) : auctions;
   }
 
   /** That there has been no handover is only its word. */
   async handover(): Promise<HandoverProof | undefined> {
-    const proof = await this.poll(optional(HandoverProof), 0, "/v1/log/handover");
+    const proof = await this.poll(optional(HandoverProof), 0, `/v1/log/handover?${EDITION}`);
     if (proof) {
       verifyHandover(this.cluster, proof);
     }
@@ -144,7 +146,7 @@ export class Validator {
 
   /** Its word, in answer to a `Sealer.question`. */
   ownEntries(auction: Hex, shard: number, question: Uint8Array): Promise<OwnEntries> {
-    return this.lasting.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries`, question);
+    return this.lasting.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries?${EDITION}`, question);
   }
 
   /** Only an acknowledgment is proof. */

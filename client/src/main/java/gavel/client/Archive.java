@@ -54,7 +54,7 @@ public final class Archive {
 
     /** One page of a verified checkpoint's snapshot. */
     public CompletableFuture<byte[]> page(Checkpoint checkpoint, int page, Credential credential) {
-        Call call = Call.get(Urls.snapshotPage(checkpoint.height(), page));
+        Call call = Call.get(Urls.withEdition(Urls.snapshotPage(checkpoint.height(), page)));
         return Futures.map(
                 fetch(
                         0,
@@ -67,7 +67,7 @@ public final class Archive {
 
     /** One or more blocks from a height on. */
     public CompletableFuture<List<Block>> blocks(long from, long to, Credential credential) {
-        Call call = Call.get(Urls.BLOCKS + "?from=" + from + "&to=" + to);
+        Call call = Call.get(Urls.withEdition(Urls.BLOCKS + "?from=" + from + "&to=" + to));
         return Futures.map(
                 fetch(0, call, credential, Replies.Blocks.class, run -> follow(run.blocks(), from, to)),
                 Replies.Blocks::blocks);

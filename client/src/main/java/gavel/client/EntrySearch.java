@@ -208,7 +208,9 @@ final class EntrySearch {
             byte[] signed = Wire.encode(new EntryQuestion(key.verifyingKey(), body, signatures.get(validator - 1)));
             long askedNs = System.nanoTime();
             Reply reply = client.call(
-                            validator, shard, Call.post(Urls.ownEntries(auction.id(), extent.since()), signed))
+                            validator,
+                            shard,
+                            Call.post(Urls.withEdition(Urls.ownEntries(auction.id(), extent.since())), signed))
                     .get();
             long answeredNs = System.nanoTime();
             if (reply.status() == Urls.ARCHIVED_STATUS) {

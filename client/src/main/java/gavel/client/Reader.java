@@ -111,7 +111,7 @@ public final class Reader {
 
     /** The proof of this cluster's handover, if it has made one. */
     public CompletableFuture<Optional<HandoverProof>> handover() {
-        return inquire(0, Call.get(Urls.HANDOVER), reply -> {
+        return inquire(0, Call.get(Urls.withEdition(Urls.HANDOVER)), reply -> {
                     Optional<HandoverProof> proof =
                             reply.as(Replies.Handover.class).proof();
                     proof.ifPresent(signed -> signed.successor(cluster));
@@ -161,7 +161,10 @@ public final class Reader {
     /** Every auction, oldest first. */
     public CompletableFuture<List<AuctionInfo>> auctions() {
         CompletableFuture<List<AuctionInfo>> agreed = Paging.list(
-                from -> ask(0, Call.get(Urls.AUCTIONS + "?from=" + from + recovering("&")), Replies.Auctions.class)
+                from -> ask(
+                                0,
+                                Call.get(Urls.withEdition(Urls.AUCTIONS + "?from=" + from + recovering("&"))),
+                                Replies.Auctions.class)
                         .agreed(),
                 Replies.Auctions::auctions,
                 Replies.Auctions::next);
@@ -171,7 +174,7 @@ public final class Reader {
 
     /** The auction with this id, or else the latest with this name. */
     public CompletableFuture<AuctionInfo> auction(String nameOrId) {
-        Call call = Call.get(Urls.auction(Names.check("auction", nameOrId)) + recovering("?"));
+        Call call = Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)) + recovering("?")));
         Inquiry<AuctionInfo> asked = inquire(0, call, reply -> {
             AuctionInfo info = reply.as(AuctionInfo.class);
             // Another auction would match its own listing, and may open sooner.
@@ -209,7 +212,7 @@ public final class Reader {
 
     /** One process's own word on an auction, unverified. */
     public CompletableFuture<AuctionInfo> auctionAt(int validator, int shard, String nameOrId) {
-        return client.call(validator, shard, Call.get(Urls.auction(Names.check("auction", nameOrId))))
+        return client.call(validator, shard, Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)))))
                 .thenApply(reply -> reply.as(AuctionInfo.class));
     }
 
@@ -223,7 +226,7 @@ public final class Reader {
     }
 
     private CompletableFuture<AuctionInfo> agreedEnd(Digest auction) {
-        return inquire(0, Call.get(Urls.auction(auction) + WAIT), reply -> {
+        return inquire(0, Call.get(Urls.withEdition(Urls.auction(auction) + WAIT)), reply -> {
                     AuctionInfo info = reply.as(AuctionInfo.class);
                     return verified(info, info.hasEnded());
                 })

@@ -14,8 +14,10 @@ import gavel.node.net.Protocols;
 import gavel.node.watch.Doctor;
 import gavel.node.watch.Finding;
 import gavel.node.watch.Health;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
@@ -35,9 +37,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A later build is this one with a later version of the protocol. */
+/** Another build is this one with other versions of the protocol. The cluster starts as one of 4.0.0. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RollingUpgradeTest {
+    private static final int OLD = Protocols.OF_THIS_BUILD.oldest();
     private static final int PRESENT = Protocols.OF_THIS_BUILD.newest();
     private static final int LATER = PRESENT + 1;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -49,10 +52,11 @@ class RollingUpgradeTest {
 
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
-        roster = LocalRoster.create(folder, 4, 3, 1);
+        roster = new LocalRoster(
+                folder, LocalRoster.create(folder, 4, 3, 1).roster().under(Edition.V4));
         network = new Network(roster.holdCeremony());
         for (int validator = 1; validator <= 4; validator++) {
-            nodes.add(Node.start(roster.config(validator)));
+            nodes.add(Node.start(roster.config(validator), new Protocols(OLD, OLD)));
         }
     }
 
@@ -80,16 +84,19 @@ class RollingUpgradeTest {
         try (var bidder = Executors.newSingleThreadScheduledExecutor()) {
             var _ = bidder.scheduleWithFixedDelay(bid, 0, 20, TimeUnit.MILLISECONDS);
             for (int validator = 1; validator <= nodes.size(); validator++) {
-                Node node = restart(validator, new Protocols(PRESENT, LATER));
+                assertThat(rulesOfANewListing()).isEqualTo(Edition.V4);
+                Node node = restart(validator, Protocols.OF_THIS_BUILD);
                 await(
                         "all vote again",
                         () -> node.health().ready() && node.health().voting() == nodes.size());
                 for (Health.Neighbour peer : node.health().peers()) {
-                    assertThat(peer.protocol()).contains(peer.validator() < validator ? LATER : PRESENT);
+                    assertThat(peer.protocol()).contains(peer.validator() < validator ? PRESENT : OLD);
                 }
                 bid.run();
                 assertThat(fates).allMatch(fate -> fate.join() instanceof Fate.Acknowledged);
             }
+            await("the rules change", () -> rulesOfANewListing() == Edition.V5);
+            assertThat(client.reader().auction("day").join().rules()).isEqualTo(Edition.V4);
         }
 
         assertThat(fates).allMatch(fate -> fate.join() instanceof Fate.Acknowledged);
@@ -102,6 +109,7 @@ class RollingUpgradeTest {
 
     @Test
     void aBuildWithNoVersionInCommonIsRefusedAndBothEndsSayWhy() throws Exception {
+        restart(1, Protocols.OF_THIS_BUILD);
         Protocols foreign = new Protocols(LATER, LATER + 1);
         Node node = restart(4, foreign);
         String refusal = "it speaks %s, and this release speaks %s";
@@ -118,6 +126,21 @@ class RollingUpgradeTest {
                         "this release speaks %s, and has no version in common with v4"
                                 .formatted(Protocols.OF_THIS_BUILD)))
                 .noneMatch(finding -> finding.toString().contains("with v4; check firewalls"));
+    }
+
+    private Edition rulesOfANewListing() {
+        Listing listing = new Listing(
+                "trial", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
+        Client client = network.client();
+        client.exchange(LocalRoster.EXCHANGE)
+                .list(listing, List.of(new Money(100)))
+                .join();
+        AuctionInfo listed = client.reader().auction("trial").join();
+        client.exchange(LocalRoster.EXCHANGE)
+                .cancel(listed.id(), "Only a trial")
+                .outcome()
+                .join();
+        return listed.rules();
     }
 
     private Node restart(int validator, Protocols protocols) throws Exception {

@@ -23,6 +23,10 @@ public enum Edition {
         return Optional.of(this).filter(edition -> edition != V4);
     }
 
+    public int number() {
+        return ordinal() + 4;
+    }
+
     /** Whether it is that one or a later one. */
     public boolean has(Edition other) {
         return compareTo(other) >= 0;

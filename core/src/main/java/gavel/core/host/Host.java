@@ -1,6 +1,7 @@
 package gavel.core.host;
 
 import gavel.core.message.Message;
+import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,6 +47,11 @@ public interface Host {
      * repeated or reordered, but its sender cannot be forged. Nobody may change a message once it is sent.
      */
     void send(List<Peer> to, Message message);
+
+    /** Whether a process, which may be this one, had a release with these rules when it was last connected. */
+    default boolean knows(Peer peer, Edition rules) {
+        return true;
+    }
 
     Store store();
 

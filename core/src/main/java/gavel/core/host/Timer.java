@@ -1,5 +1,6 @@
 package gavel.core.host;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -270,6 +271,8 @@ public enum Timer {
      * Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but only this often.
      */
     ACROSS_SHARDS(ofSeconds(1)),
+    /** How long new rules wait for the last validators to upgrade, once those are so few that they could all be liars. */
+    LAST_UPGRADES(ofDays(7)),
     /**
      * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired
      * peer is soon heard.

@@ -39,6 +39,7 @@ public final class ControlLog {
     private final Backfill backfill;
     private final UrgentOrders urgent;
     private final Pool pool;
+    private final Adoption adoption;
     private final OrderDesk orders;
     private final ReadBarrier reads;
     private final Optional<Agreement> agreement;
@@ -65,7 +66,8 @@ public final class ControlLog {
         this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints);
         this.urgent = new UrgentOrders(self.store(), replica.ledger());
         this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
-        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, entriesTaken);
+        this.adoption = new Adoption(self, replica.ledger(), pool::submit);
+        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
@@ -214,6 +216,7 @@ public final class ControlLog {
             case LogMessage.SnapshotPage page -> join.onPage(from, page);
             case LogMessage.Vouch vouch -> checkpoints.onVouch(from, vouch);
             case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
+            case LogMessage.Knows word -> adoption.onKnows(from, word);
         }
     }
 
@@ -231,6 +234,7 @@ public final class ControlLog {
         // The pool lacks them after a restart, and may have had no room.
         urgent.all().forEach(pool::submit);
         pool.tick();
+        adoption.tick();
         reads.tick();
         checkpoints.tick();
         backfill.advance();

@@ -43,17 +43,19 @@ final class OrderDesk {
     private final Ledger ledger;
     private final LogArchive archive;
     private final Pool pool;
+    private final Adoption adoption;
     private final IntSupplier entriesTaken;
     private final PeerJobs checking;
     private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
 
     private int endedSeen;
 
-    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, IntSupplier entriesTaken) {
+    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, Adoption adoption, IntSupplier entriesTaken) {
         this.self = self;
         this.ledger = ledger;
         this.archive = archive;
         this.pool = pool;
+        this.adoption = adoption;
         this.endedSeen = ledger.endedCount();
         this.entriesTaken = entriesTaken;
         this.checking = new PeerJobs(self.host(), Host.Priority.NORMAL, MAX_CHECKING);
@@ -109,6 +111,8 @@ final class OrderDesk {
             reply.accept(refusal(Refusal.BAD_SIGNATURE));
         } else if (!ledger.wants(order)) {
             answer(order, reply);
+        } else if (!adoption.canRead(order.instruction().edition())) {
+            reply.accept(refusal(Refusal.NOT_UPGRADED));
         } else if (lacksRoom.isPresent()) {
             reply.accept(refusal(lacksRoom.get()));
         } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {

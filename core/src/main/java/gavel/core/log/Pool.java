@@ -310,7 +310,7 @@ final class Pool {
         return switch (command) {
             case Command.Close close -> OptionalInt.of(close.shard());
             case Command.HoldShard hold -> OptionalInt.of(hold.shard());
-            case Command.Settle _ -> OptionalInt.of(0);
+            case Command.Settle _, Command.AdoptRules _ -> OptionalInt.of(0);
             case Order _, Command.OrderV1 _, Command.Publish _ -> OptionalInt.empty();
         };
     }

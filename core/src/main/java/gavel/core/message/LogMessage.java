@@ -1,5 +1,6 @@
 package gavel.core.message;
 
+import gavel.protocol.Edition;
 import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Command;
@@ -165,6 +166,14 @@ public sealed interface LogMessage extends Message {
             return true;
         }
     }
+
+    /**
+     * Every process of the sender's validator knows this edition of the rules. It goes only to peers that do too.
+     *
+     * @param vote for {@link Command.AdoptRules}, once the sender finds that the cluster can take them
+     */
+    @Tag(84)
+    record Knows(Edition edition, Optional<Vote> vote) implements LogMessage {}
 
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);

@@ -99,6 +99,7 @@ class LedgerModelTest {
             case 0 -> enrol();
             case 1, 2 -> {
                 order(Market.credit("r" + ++names, name, cents));
+                forgiveShortfalls(name);
                 trader.credited += cents;
             }
             case 3 -> {
@@ -118,6 +119,21 @@ class LedgerModelTest {
                 days.get(day).cut = true;
             }
             default -> settle(pick(days.keySet(), random), name, cents);
+        }
+    }
+
+    /** What charges have taken from a waiting payout is never paid. */
+    private void forgiveShortfalls(String account) {
+        long excess = payouts.stream()
+                        .filter(it -> it.account().equals(account))
+                        .mapToLong(Payout::cents)
+                        .sum()
+                - traders.get(account).balance();
+        for (int at = payouts.size() - 1; excess > 0; at--) {
+            Payout payout = payouts.get(at);
+            long lost = payout.account().equals(account) ? Math.min(excess, payout.cents()) : 0;
+            payouts.set(at, new Payout(payout.account(), payout.cents() - lost, payout.awaits()));
+            excess -= lost;
         }
     }
 

@@ -212,7 +212,7 @@ class LedgerTest {
         Market next = market.next(1);
         endOneDay(next);
         List<Order> orders = new ArrayList<>(List.of(next.order(credit("early", "alice", 1))));
-        inheritance(market, ledger).forEach(page -> orders.add(next.order(page)));
+        market.inheritance(ledger).forEach(page -> orders.add(next.order(page)));
         Chain heir = new Chain(next.cluster);
         InheritedNames names = new InheritedNames();
         List<Optional<List<String>>> found = new ArrayList<>();
@@ -282,7 +282,7 @@ class LedgerTest {
         Stream.of(orders).forEach(order -> between.apply(List.of(second.order(order))));
         between.apply(List.of(second.order(Instruction.HandOver.to(third.cluster))));
         Ledger heir = new Ledger(third.cluster);
-        inheritance(second, between).forEach(page -> heir.apply(List.of(third.order(page))));
+        second.inheritance(between).forEach(page -> heir.apply(List.of(third.order(page))));
         var _ = heir.predecessor().orElseThrow();
         return heir;
     }
@@ -290,7 +290,7 @@ class LedgerTest {
     private Ledger heirOfOneDay(Market next, Function<Order, Command> form) {
         endOneDay(next);
         Ledger heir = new Ledger(next.cluster);
-        inheritance(market, ledger).forEach(page -> heir.apply(List.of(form.apply(next.order(page)))));
+        market.inheritance(ledger).forEach(page -> heir.apply(List.of(form.apply(next.order(page)))));
         return heir;
     }
 
@@ -299,13 +299,6 @@ class LedgerTest {
         close("day");
         apply(market.settle("day", "alice", 5));
         order(Instruction.HandOver.to(next.cluster));
-    }
-
-    private static List<Instruction.Inherit> inheritance(Market from, Ledger handedOver) {
-        List<byte[]> pages = handedOver.snapshot().pages();
-        Checkpoint last = Checkpoint.of(handedOver.snapshot(), Digest.ZERO, pages);
-        return Instruction.Inherit.from(
-                from.cluster, new CertifiedCheckpoint(last, from.keys.certify(last.statement(), 1)), pages);
     }
 
     @Test
@@ -389,7 +382,8 @@ class LedgerTest {
                 real.payouts(),
                 real.upgrade(),
                 real.inheritedNames(),
-                real.lines());
+                real.lines(),
+                real.v5());
 
         Ledger empty = new Ledger(KEYS.cluster());
         assertThatIllegalArgumentException().isThrownBy(() -> empty.restore(forged));

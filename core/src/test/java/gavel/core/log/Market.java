@@ -12,8 +12,11 @@ import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Rank;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.ProvedBlind;
@@ -158,6 +161,14 @@ final class Market {
 
     private Listing listing(String name) {
         return new Listing(name, closes.getOrDefault(name, 1L), List.of(Listing.Lot.named("lot")));
+    }
+
+    /** The orders that give the final state of this cluster's ledger to the next. */
+    List<Instruction.Inherit> inheritance(Ledger handedOver) {
+        List<byte[]> pages = handedOver.snapshot().pages();
+        Checkpoint last = Checkpoint.of(handedOver.snapshot(), Digest.ZERO, pages);
+        return Instruction.Inherit.from(
+                cluster, new CertifiedCheckpoint(last, keys.certify(last.statement(), 1)), pages);
     }
 
     Certificate certify(int shard, Digest statement) {

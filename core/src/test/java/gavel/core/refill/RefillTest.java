@@ -53,6 +53,7 @@ class RefillTest {
                         List.of(),
                         Optional.empty(),
                         List.of(),
+                        Optional.empty(),
                         Optional.empty()));
         self.activate();
         refill = new Refill(

@@ -71,12 +71,14 @@ final class AuditRoutes {
     }
 
     void handover(Request request) {
-        CurrentLedger.read(
-                backend,
-                request,
-                () -> request.reply(new Replies.Handover(backend.ledger()
-                        .successor()
-                        .map(_ -> handover(backend, backend.ledger().height())))));
+        CurrentLedger.read(backend, request, () -> {
+            Optional<HandoverProof> proof = backend.ledger()
+                    .successor()
+                    .map(_ -> handover(backend, backend.ledger().height()));
+            proof.flatMap(last -> last.block().body().order())
+                    .ifPresent(order -> request.requireKnows(order.instruction().edition()));
+            request.reply(new Replies.Handover(proof));
+        });
     }
 
     /** @param height that of the log's last block */
@@ -112,6 +114,7 @@ final class AuditRoutes {
     void snapshotPage(Request request) {
         int height = request.position("height");
         int page = request.position("page");
+        request.requireKnows(backend.ledger().rulesAt(height));
         read(request, () -> log().page(height, page).map(Replies.SnapshotPage::new));
     }
 
@@ -121,6 +124,7 @@ final class AuditRoutes {
         if (from < 1 || count < 1) {
             throw new Problem(Problem.Kind.MALFORMED, "from must be at least 1, and to at least from");
         }
+        request.requireKnows(backend.ledger().rulesAt(request.position("to")));
         read(
                 request,
                 () -> Optional.of(log().blocks(from, count, REPLY_BYTES))

@@ -7,6 +7,7 @@ import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.node.net.FairQueue;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
@@ -78,9 +79,7 @@ final class OwnEntryRoute {
 
     /** Traders before 4.0.0 asked this, and would judge the entries by rules that no longer hold. */
     static void refuseOldTrader(Request request) {
-        request.fail(new Problem(
-                Problem.Kind.TOO_OLD,
-                "this program does not know the cluster's rules for bids: upgrade it to Gavel 4"));
+        request.fail(Problem.tooOld());
     }
 
     static Problem incomplete() {
@@ -156,6 +155,7 @@ final class OwnEntryRoute {
     private void grant(Request request, Asked asked, Account account) {
         Ledger ledger = backend.ledger();
         backend.requireHere(account.name());
+        request.requireKnows(AuctionInfo.of(ledger, asked.auction()).rules());
         AuctionKeys keys = ledger.keys(account, asked.auction());
         Optional<Ended> end = ledger.ended(asked.auction());
         if (end.isPresent()) {

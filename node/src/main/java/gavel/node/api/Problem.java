@@ -1,6 +1,7 @@
 package gavel.node.api;
 
 import gavel.node.watch.Overload;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Urls;
 import java.util.Locale;
 import java.util.Optional;
@@ -50,6 +51,12 @@ final class Problem extends RuntimeException {
         this.overload = overload;
         this.kind = kind;
         this.detail = detail;
+    }
+
+    static Problem tooOld() {
+        return new Problem(
+                Kind.TOO_OLD,
+                "this program does not know the cluster's rules: upgrade it to Gavel " + Edition.NEWEST.number());
     }
 
     static Problem busy(Overload cause, String detail) {

@@ -4,6 +4,7 @@ import gavel.node.net.Caller;
 import gavel.node.net.FairQueue;
 import gavel.node.net.Incoming;
 import gavel.node.watch.Overload;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
@@ -87,6 +88,17 @@ final class Request {
     /** A whole number from 0 to {@code most}. */
     Optional<Integer> number(String name, int most) {
         return text(name).map(text -> number(name, text, most));
+    }
+
+    boolean knows(Edition rules) {
+        return number(Urls.EDITION, Integer.MAX_VALUE).orElse(Edition.V4.number()) >= rules.number();
+    }
+
+    /** Turns away a program that would misread the answer. */
+    void requireKnows(Edition rules) {
+        if (!knows(rules)) {
+            throw Problem.tooOld();
+        }
     }
 
     /** One to {@code mostCount} positions, with commas between them. */

@@ -153,9 +153,11 @@ public final class Network<M> implements AutoCloseable {
         return site.protocols();
     }
 
-    /** The version that was last agreed with a peer, if it has ever been connected. */
+    /** The version that was last agreed with a peer, if it has ever been connected. With itself a process speaks its newest. */
     public Optional<Integer> protocol(Peer peer) {
-        return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::protocol);
+        return peer.equals(site.self())
+                ? Optional.of(protocols().newest())
+                : Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::protocol);
     }
 
     public long queuedBytes() {

@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import gavel.protocol.Edition;
 import java.util.Optional;
 
 /**
@@ -9,7 +10,12 @@ import java.util.Optional;
  * can upgrade one at a time. It asks {@link Network#protocol} which form a peer takes.
  */
 public record Protocols(int oldest, int newest) {
-    public static final Protocols OF_THIS_BUILD = new Protocols(5, 5);
+    public static final Protocols OF_THIS_BUILD = new Protocols(5, 6);
+
+    /** The newest rules that a build knows if it speaks this version. */
+    public static Edition edition(int version) {
+        return version >= 6 ? Edition.V5 : Edition.V4;
+    }
 
     /** Empty if the two have no version in common. */
     public Optional<Integer> agreeWith(Protocols other) {

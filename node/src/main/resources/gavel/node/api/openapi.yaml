@@ -65,6 +65,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/recovering"
         - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/edition"
       responses:
         "200":
           description: Up to 100, with every unsettled one on the last page. If there is a `next`, pass it as `from`.
@@ -84,6 +85,7 @@ paths:
           description: An id, or a name for the latest auction that has it.
           schema: {type: string}
         - $ref: "#/components/parameters/waitMs"
+        - $ref: "#/components/parameters/edition"
       responses:
         "200":
           description: At once, or with `waitMs` when it has ended or the wait is over.
@@ -171,6 +173,7 @@ paths:
           in: query
           description: A revision. The entries and the sums leave out the members of sets that have a lower one.
           schema: {type: integer, format: int64, minimum: 65536, maximum: 1099511627775}
+        - $ref: "#/components/parameters/edition"
       requestBody:
         required: true
         description: >-
@@ -571,6 +574,7 @@ paths:
           required: true
           description: The last height.
           schema: {type: integer, minimum: 1}
+        - $ref: "#/components/parameters/edition"
       responses:
         "200":
           description: Up to 256 of them, or about 2 MB. Ask again from the last height plus one.
@@ -604,6 +608,8 @@ paths:
     get:
       operationId: handover
       summary: The block that ended the log, which has the next cluster's roster and key
+      parameters:
+        - $ref: "#/components/parameters/edition"
       responses:
         "200":
           description: Empty unless this cluster has handed over.
@@ -683,6 +689,7 @@ paths:
           required: true
           description: From 0.
           schema: {type: integer, minimum: 0}
+        - $ref: "#/components/parameters/edition"
       responses:
         "200":
           description: It hashes to its entry in the checkpoint.
@@ -709,6 +716,7 @@ components:
     after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
     counted: {name: counted, in: query, description: "With 1, the answer waits until `held` has every entry that has a receipt.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     recovering: {name: recovering, in: query, description: "With 1, a process that has not finished recovery answers from its stored log, with `gavel-without-quorum`.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
+    edition: {name: edition, in: query, description: "The newest rules that the client knows. With 4, an auction has no `edition`, and a read that needs later rules gets 426.", schema: {type: integer, minimum: 4, default: 4}}
     waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
   responses:
     NotYet:
@@ -976,6 +984,7 @@ components:
         - {$ref: "#/components/schemas/Command.PublishBlind"}
         - {$ref: "#/components/schemas/Command.HoldShard"}
         - {$ref: "#/components/schemas/Command.Settle"}
+        - {$ref: "#/components/schemas/Command.AdoptRules"}
       discriminator:
         propertyName: type
         mapping:
@@ -987,6 +996,14 @@ components:
           publish_blind: "#/components/schemas/Command.PublishBlind"
           hold_shard: "#/components/schemas/Command.HoldShard"
           settle: "#/components/schemas/Command.Settle"
+          adopt_rules: "#/components/schemas/Command.AdoptRules"
+    Command.AdoptRules:
+      type: object
+      required: [type, edition, certificate]
+      properties:
+        type: {type: string, enum: [adopt_rules]}
+        edition: {$ref: "#/components/schemas/Edition"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
     Command.CloseShard:
       type: object
       required: [type, proof]
@@ -1688,7 +1705,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, not_upgraded]
     Replies.AccountRows:
       type: object
       required: [rows]

@@ -148,7 +148,8 @@ public final class TwoDays {
                 real.payouts(),
                 real.upgrade(),
                 real.inheritedNames(),
-                real.lines());
+                real.lines(),
+                real.v5());
         Checkpoint checkpoint = Checkpoint.of(
                 snapshot, quiet.read(Export.BALANCES).getFirst().checkpoint().block(), snapshot.pages());
         List<Block> blocks = export.read(Export.LOG).getFirst().blocks().stream()

@@ -303,7 +303,7 @@ class ApiTest {
             // A public auction has no bulletin. ConfidentialTest holds that reply to the file.
             if (operation.schema().isPresent() && !operation.id().equals("bulletin")) {
                 String url = operation.id().equals("terms") ? Urls.terms(open.id(cluster)) : operation.url(values);
-                JsonObject reply = awaitJson(url, bodies.get(operation.id()));
+                JsonObject reply = awaitJson(Urls.withEdition(url), bodies.get(operation.id()));
                 assertThat(OpenApi.faults(operation.schema().get(), reply))
                         .as(operation.id())
                         .isEmpty();

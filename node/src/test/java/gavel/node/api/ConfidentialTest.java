@@ -223,7 +223,7 @@ class ConfidentialTest {
             byte[] question = Wire.encode(EntryQuestion.sign(
                     cluster, auction, key(rival), new EntryQuestion.Body(1, false, true, 0, everyGroup, new byte[0])));
             for (OpenApi.Operation operation : OpenApi.operations()) {
-                String url = operation.url(values) + "&grouped=1&lane=" + batch.lane();
+                String url = Urls.withEdition(operation.url(values)) + "&grouped=1&lane=" + batch.lane();
                 Optional<byte[]> body = Optional.of(operation.id().equals("ownEntries") ? question : slots)
                         .filter(_ -> operation.method().equals("post"));
                 if (namesALoser(call(shard, url, body, pass(LocalRoster.EXCHANGE, Duration.ZERO))

@@ -11,6 +11,7 @@ import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
@@ -228,6 +229,23 @@ class OwnEntriesTest extends OnFourNodes {
         }
     }
 
+    @Test
+    void aProgramThatLacksTheAuctionsRulesSeesItListedButIsToldToUpgradeForItsEntries() throws Exception {
+        Digest auction = list("new-rules", Duration.ofHours(1)).sealer().auction();
+        AuctionInfo info = client.reader().auctionAt(1, 0, "new-rules").join();
+        assertThat(info.rules()).isEqualTo(Edition.V5);
+        try (HttpClient http = http()) {
+            HttpRequest old = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.auction(auction)))
+                    .header("Accept", Urls.WIRE_TYPE)
+                    .build();
+            assertThat(http.send(old, HttpResponse.BodyHandlers.ofByteArray()).body())
+                    .isEqualTo(Wire.encode(info.under(Edition.V4)));
+            HttpResponse<String> refusal = post(http, Urls.ownEntries(auction), question(auction, 1));
+            assertThat(refusal.statusCode()).isEqualTo(426);
+            assertThat(refusal.body()).contains("upgrade it to Gavel 5");
+        }
+    }
+
     private static EntryQuestion question(Digest auction, int validator) {
         return EntryQuestion.sign(
                 cluster, auction, ANNA, new EntryQuestion.Body(validator, false, true, 1, new byte[0], new byte[0]));
@@ -235,7 +253,7 @@ class OwnEntriesTest extends OnFourNodes {
 
     private static HttpResponse<String> ask(Digest auction, EntryQuestion question) throws Exception {
         try (HttpClient http = http()) {
-            return post(http, Urls.ownEntries(auction), question);
+            return post(http, Urls.withEdition(Urls.ownEntries(auction)), question);
         }
     }
 

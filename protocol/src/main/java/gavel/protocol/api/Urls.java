@@ -1,5 +1,6 @@
 package gavel.protocol.api;
 
+import gavel.protocol.Edition;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Digest;
@@ -20,6 +21,9 @@ public final class Urls {
     /** The query parameter by which a reader of the auctions takes such an answer from a process that still recovers, too. */
     public static final String RECOVERING = "recovering";
 
+    /** The query parameter that names the newest rules which a client knows. Releases up to 4.0.0 send none. */
+    public static final String EDITION = "edition";
+
     public static final String OPENAPI = "/v1/openapi.yaml";
     /** Asks for the head of the reply to entries as soon as the validator has them, and marks such a head. */
     public static final String NOTICE_HEADER = "gavel-notice";
@@ -38,6 +42,11 @@ public final class Urls {
     public static final String INHERITANCE = "/v1/log/inheritance";
 
     private Urls() {}
+
+    /** For a read whose answer depends on the rules that this release knows. */
+    public static String withEdition(String address) {
+        return address + (address.contains("?") ? "&" : "?") + EDITION + "=" + Edition.NEWEST.number();
+    }
 
     /** By its id, or by a name for the latest auction that has it. */
     public static String auction(Object auction) {

@@ -12,9 +12,11 @@ import java.nio.file.Path;
  * @param id the cluster's fingerprint. It covers everything but the addresses, which may be edited
  */
 public record ClusterFile(Digest id, Roster roster, ThresholdKey key) {
-    public static final FileFormat<ClusterFile> FORMAT = new FileFormat<>("cluster", 1, ClusterFile.class, false);
+    public static final FileFormat<ClusterFile> FORMAT =
+            new FileFormat<>("cluster", 1, 2, file -> version(file.roster()), ClusterFile.class, false);
     /** What the cluster file is made from: the roster, before the ceremony has given it a key. */
-    public static final FileFormat<Roster> ROSTER = new FileFormat<>("roster", 1, Roster.class, false);
+    public static final FileFormat<Roster> ROSTER =
+            new FileFormat<>("roster", 1, 2, ClusterFile::version, Roster.class, false);
 
     /** One organisation's line of the roster. */
     public static final FileFormat<Roster.Member> MEMBER = new FileFormat<>("member", 1, Roster.Member.class, false);
@@ -39,5 +41,10 @@ public record ClusterFile(Digest id, Roster roster, ThresholdKey key) {
 
     public Cluster cluster() {
         return new Cluster(roster, key);
+    }
+
+    /** So a release that lacks the roster's rules says that the file is too new for it, and not that it is damaged. */
+    private static int version(Roster roster) {
+        return roster.edition().isPresent() ? 2 : 1;
     }
 }

@@ -10,23 +10,32 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * A kind of JSON file: one record, with {@code "format": "gavel-NAME"} and {@code "version"} in front.
  *
+ * @param versionOf the version that a value is written with, from {@code oldest} to {@code version}
  * @param secret whether the file is for its owner alone, is never written over, and is never quoted in an error
  */
-public record FileFormat<T>(String name, int version, Class<T> type, boolean secret) {
+public record FileFormat<T>(
+        String name, int oldest, int version, ToIntFunction<T> versionOf, Class<T> type, boolean secret) {
     private static final int MAX_BYTES = 64 << 20;
     private static final String PREFIX = "gavel-";
     private static final Pattern HEAD = Pattern.compile("\\{\\s*\"format\"\\s*:\\s*\"" + PREFIX + "([a-z-]+)\"");
     private static final int HEAD_BYTES = 128;
 
+    public FileFormat(String name, int version, Class<T> type, boolean secret) {
+        this(name, version, version, _ -> version, type, secret);
+    }
+
     public byte[] encode(T value) {
-        ObjectNode tree =
-                Json.mapper().createObjectNode().put("format", PREFIX + name).put("version", version);
+        ObjectNode tree = Json.mapper()
+                .createObjectNode()
+                .put("format", PREFIX + name)
+                .put("version", versionOf.applyAsInt(value));
         tree.setAll(Json.mapper().<ObjectNode>valueToTree(value));
         return (Json.pretty(tree) + "\n").getBytes(StandardCharsets.UTF_8);
     }
@@ -40,7 +49,7 @@ public record FileFormat<T>(String name, int version, Class<T> type, boolean sec
             throw new MalformedException(source + " is not a " + PREFIX + name + " file" + found);
         }
         int found = fields.path("version").asInt();
-        if (found != version) {
+        if (found < oldest || found > version) {
             throw new MalformedException(
                     "%s has format version %d, and this release reads version %d".formatted(source, found, version));
         }

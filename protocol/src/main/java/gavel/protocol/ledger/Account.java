@@ -3,6 +3,7 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -127,6 +128,18 @@ public record Account(
 
     Account withPayout(Payout payout) {
         return new Account(name, deposit, terms, balance, appended(payouts, payout), charged, paidOut);
+    }
+
+    /** Lowers the waiting payouts to what charges have left of them, so that they do not make that up from a credit. */
+    Account withPayoutsCutToBalance() {
+        List<Payout> cut = new ArrayList<>();
+        long leftCents = balance.cents();
+        for (Payout payout : payouts) {
+            long cents = Math.min(leftCents, payout.amount().cents());
+            cut.add(new Payout(payout.fromAuction(), new Money(cents)));
+            leftCents -= cents;
+        }
+        return new Account(name, deposit, terms, balance, cut, charged, paidOut);
     }
 
     /** Makes the payouts that wait only for auctions below {@code firstUnsettled}. */

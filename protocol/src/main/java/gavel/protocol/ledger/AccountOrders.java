@@ -1,6 +1,7 @@
 package gavel.protocol.ledger;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction.Enrolment;
 import gavel.protocol.ledger.Instruction.Transfer;
@@ -44,12 +45,12 @@ final class AccountOrders {
         return draft.isEmpty() ? Ruling.REPEATED : ruling();
     }
 
-    Ruling credit(List<Transfer> transfers) {
+    Ruling credit(List<Transfer> transfers, Edition rules) {
         for (Transfer transfer : transfers) {
             Account account = get(transfer.account());
             long credited = account.credited().cents() + transfer.amount().cents();
             RefusedException.unless(Money.inRange(credited), Refusal.TOO_MUCH_MONEY, account.name());
-            put(account.credit(transfer.amount()));
+            put((rules.has(Edition.V5) ? account.withPayoutsCutToBalance() : account).credit(transfer.amount()));
         }
         return ruling();
     }

@@ -60,10 +60,6 @@ final class Auctions {
         return linesAt;
     }
 
-    Edition rules(long listedAt) {
-        return rulesAt.apply(listedAt);
-    }
-
     boolean hasLines(long listedAt) {
         return isSince(linesAt, listedAt);
     }

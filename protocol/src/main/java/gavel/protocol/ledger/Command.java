@@ -1,6 +1,7 @@
 package gavel.protocol.ledger;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.legacy.CutProofV1;
@@ -16,7 +17,13 @@ import java.util.List;
 
 /** What the control log carries. Bids never enter it. */
 public sealed interface Command
-        permits Order, Command.OrderV1, Command.Close, Command.Publish, Command.HoldShard, Command.Settle {
+        permits Order,
+                Command.OrderV1,
+                Command.Close,
+                Command.Publish,
+                Command.HoldShard,
+                Command.Settle,
+                Command.AdoptRules {
     /** What it decides. Of the commands with one subject, only the first in the log has any effect. */
     Digest subject();
 
@@ -195,6 +202,27 @@ public sealed interface Command
         @Override
         public boolean verify(Cluster cluster) {
             return settlement.verify(cluster);
+        }
+    }
+
+    /** Moves the ledger to a later edition, once a quorum has found that the cluster can take it. */
+    @Tag(9)
+    record AdoptRules(Edition edition, Certificate certificate) implements Command {
+        private static final Domain STATEMENT = new Domain("adopt-rules");
+        private static final Domain SUBJECT = new Domain("subject-rules");
+
+        public static Digest statement(Edition edition) {
+            return STATEMENT.hash(edition);
+        }
+
+        @Override
+        public Digest subject() {
+            return SUBJECT.hash(edition);
+        }
+
+        @Override
+        public boolean verify(Cluster cluster) {
+            return Checks.certifies(cluster, 0, statement(edition), certificate);
         }
     }
 }

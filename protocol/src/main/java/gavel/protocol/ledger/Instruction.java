@@ -4,6 +4,7 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
@@ -67,6 +68,18 @@ public sealed interface Instruction extends Order.Content {
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
         return this instanceof ListAuctionV1 || this instanceof SuspendV1 || this instanceof RecallV1;
+    }
+
+    /** What a validator or a client must know to read it. Only another cluster's roster or state can be ahead of the ledger. */
+    default Edition edition() {
+        return switch (this) {
+            case HandOver next -> next.roster().rules();
+            case Inherit first
+            when first.page() == 0
+                    && Snapshot.edition(first.bytes()).has(first.roster().rules()) -> Snapshot.edition(first.bytes());
+            case Inherit page -> page.roster().rules();
+            default -> Edition.V4;
+        };
     }
 
     /**

@@ -35,12 +35,16 @@ public final class Ledger {
     private final Accounts accounts;
     private final Payouts payouts;
     private final Succession succession;
-    private final OrderMemory orders = new OrderMemory();
+    private final OrderMemory orders = new OrderMemory(this::rules);
     private final Auctions auctions;
     private final OrderRules rules;
     private long height;
     private long checkpointHeight;
     private long upgradedAt;
+
+    /** The height at which it left its roster's edition, or 0. */
+    private volatile long v5At;
+
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
 
@@ -49,8 +53,7 @@ public final class Ledger {
         this.accounts = new Accounts(cluster);
         this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
-        this.auctions =
-                new Auctions(accounts, () -> upgradedAt, _ -> cluster.roster().rules());
+        this.auctions = new Auctions(accounts, () -> upgradedAt, this::rulesAt);
         this.rules = new OrderRules(this, cluster, accounts, auctions, payouts, succession, orders);
     }
 
@@ -74,12 +77,17 @@ public final class Ledger {
 
     /** Those of the next block. */
     public Edition rules() {
-        return cluster.roster().rules();
+        return rulesAt(height + 1);
+    }
+
+    /** What a reader of the block or checkpoint at this height must know. Safe on any thread. */
+    public Edition rulesAt(long block) {
+        return v5At > 0 && block >= v5At ? Edition.V5 : cluster.roster().rules();
     }
 
     /** {@link Auction#rules} for one that has ended. */
     public Edition rules(Ended auction) {
-        return auctions.rules(auction.listedAt());
+        return rulesAt(auction.listedAt());
     }
 
     /** In the order listed. */
@@ -221,6 +229,7 @@ public final class Ledger {
                 is(id, auction -> auction.cut(shard).isPresent() && !auction.held(shard));
             case Command.Settle(Settlement settlement) ->
                 is(settlement.auction(), auction -> auction.closeEntry().isPresent());
+            case Command.AdoptRules adopt -> successor().isEmpty() && !rules().has(adopt.edition());
         };
     }
 
@@ -285,8 +294,11 @@ public final class Ledger {
                         succession.isRecalled(),
                         accounts.allowances().rows()))
                 .filter(kept -> !kept.isEmpty());
+        Optional<Snapshot.V5> v5 = Optional.of(
+                        new Snapshot.V5(v5At, orders.oldReferences().image()))
+                .filter(kept -> !kept.isEmpty());
         return new Snapshot(
-                Snapshot.version(payouts(), upgrade, succession.names(), lines),
+                Snapshot.version(payouts(), upgrade, succession.names(), lines, v5),
                 height,
                 accounts.all(),
                 auctions.unsettled().stream().map(Auction::image).toList(),
@@ -297,7 +309,8 @@ public final class Ledger {
                 payouts(),
                 upgrade,
                 succession.names(),
-                lines);
+                lines,
+                v5);
     }
 
     /**
@@ -322,6 +335,10 @@ public final class Ledger {
         snapshot.lines().filter(Snapshot.Lines::recalled).ifPresent(_ -> succession.markRecalled());
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
+        snapshot.v5().ifPresent(v5 -> {
+            v5At = v5.height();
+            orders.oldReferences().restore(v5.oldReferences());
+        });
         succession.restore(snapshot.predecessor(), snapshot.successor());
         succession.restoreNames(snapshot.inheritedNames().stream());
         auctions.restore(snapshot);
@@ -341,6 +358,14 @@ public final class Ledger {
                 publish.copies().forEach(copy -> get(copy.auction()).addBlind(copy));
             case Command.HoldShard(Digest id, int shard, var _) -> get(id).hold(shard);
             case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement);
+            case Command.AdoptRules adopt -> adopt(adopt.edition());
+        }
+    }
+
+    /** From the block that is being applied. */
+    void adopt(Edition edition) {
+        if (!rules().has(edition)) {
+            v5At = height;
         }
     }
 

@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
@@ -15,8 +16,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
- * What stops an order acting twice, in bounded memory. When an order is forgotten, so is the right to log any order
- * dated that early, and the effect of any that was signed before its block. References guard against people, who sign the same file twice; the latest 65,536 are kept.
+ * What stops an order acting twice. When an order is forgotten, so is the right to log any order
+ * dated that early, and the effect of any that was signed before its block. References guard against people, who sign the same file twice; the latest 65,536 are kept whole,
+ * and from {@link Edition#V5} on the others as {@link OldReferences}.
  */
 public final class OrderMemory {
     static final int MAX_ORDERS = 4096;
@@ -49,10 +51,18 @@ public final class OrderMemory {
             new TreeSet<>(Comparator.comparingLong(Decided::issuedNs).thenComparing(Decided::order));
     private final SequencedMap<String, Reference> references = new LinkedHashMap<>();
     private final Map<Digest, Topic> topics = new LinkedHashMap<>();
+    private final OldReferences oldReferences = new OldReferences();
+    private final Supplier<Edition> rules;
     private long forgottenNs;
     private long forgottenHeight;
 
-    OrderMemory() {}
+    OrderMemory(Supplier<Edition> rules) {
+        this.rules = rules;
+    }
+
+    OldReferences oldReferences() {
+        return oldReferences;
+    }
 
     Optional<Decided> decided(Order order) {
         return Optional.ofNullable(byOrder.get(order.subject()));
@@ -107,18 +117,23 @@ public final class OrderMemory {
     /** Rules on an instruction that moves money under a reference. */
     Ruling once(String name, Instruction instruction, Supplier<Ruling> judge) {
         Reference reference = new Reference(name, CONTENT.hash(Wire.encode(Instruction.class, instruction)));
-        Reference earlier = references.get(name);
-        if (earlier == null) {
+        Optional<Boolean> matches = Optional.ofNullable(references.get(name))
+                .map(reference::equals)
+                .or(() -> oldReferences.matches(reference));
+        if (matches.isEmpty()) {
             return judge.get().and(() -> use(reference));
         }
-        RefusedException.unless(earlier.equals(reference), Refusal.REFERENCE_TAKEN, name);
+        RefusedException.unless(matches.get(), Refusal.REFERENCE_TAKEN, name);
         return Ruling.REPEATED;
     }
 
     void use(Reference reference) {
         references.put(reference.name(), reference);
         if (references.size() > MAX_REFERENCES) {
-            references.pollFirstEntry();
+            Reference oldest = references.pollFirstEntry().getValue();
+            if (rules.get().has(Edition.V5)) {
+                oldReferences.add(oldest);
+            }
         }
     }
 

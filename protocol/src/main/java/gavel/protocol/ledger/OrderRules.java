@@ -3,6 +3,7 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
@@ -54,7 +55,7 @@ final class OrderRules {
             case Instruction.Enrol(var rows) -> draft.enrol(rows);
             case Instruction.Allow(var rows) -> draft.allow(rows);
             case Instruction.Credit(String reference, var rows) ->
-                orders.once(reference, instruction, () -> draft.credit(rows));
+                orders.once(reference, instruction, () -> draft.credit(rows, ledger.rules()));
             // Both forms are one order to its reference, so a repeat across an upgrade is still a repeat.
             case Instruction.PayOut(String reference, var rows) ->
                 orders.once(
@@ -118,6 +119,10 @@ final class OrderRules {
         return succession.inherit(
                 order,
                 last -> draft.inherit(last.accounts()).and(() -> {
+                    last.v5().ifPresent(v5 -> {
+                        ledger.adopt(Edition.V5);
+                        orders.oldReferences().restore(v5.oldReferences());
+                    });
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
                     last.lines().ifPresent(lines -> accounts.allow(lines.allowances()));

@@ -1,8 +1,10 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.Edition;
 import gavel.protocol.close.Cut;
 import gavel.protocol.opening.Blind;
 import gavel.wire.Added;
+import gavel.wire.Bytes;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
@@ -14,7 +16,7 @@ import java.util.stream.IntStream;
 /**
  * A whole ledger at a checkpoint, where no auction is between its close entry and its settlement. It is immutable.
  *
- * @param version says which is the last part that is not empty, after which its pages end: 5 for {@code lines}, 4 for {@code inheritedNames},
+ * @param version says which is the last part that is not empty, after which its pages end: 6 for {@code v5}, 5 for {@code lines}, 4 for {@code inheritedNames},
  *     3 for {@code upgrade}, 2 for {@code payouts}, or else 1
  * @param inheritedNames those of the auctions of earlier clusters
  */
@@ -30,7 +32,8 @@ public record Snapshot(
         List<Payout> payouts,
         Optional<Upgrade> upgrade,
         List<String> inheritedNames,
-        Optional<Lines> lines) {
+        Optional<Lines> lines,
+        Optional<V5> v5) {
     public static final int PAGE_BYTES = 4 << 20;
     private static final int EMPTY_LIST_BYTES = Integer.BYTES;
     private static final int EMPTY_OPTIONAL_BYTES = 1;
@@ -55,6 +58,17 @@ public record Snapshot(
         }
     }
 
+    /**
+     * What the ledger keeps under {@link Edition#V5}.
+     *
+     * @param height that of the block which adopted it, or 0 if the roster has it
+     */
+    public record V5(long height, Bytes oldReferences) {
+        boolean isEmpty() {
+            return height == 0 && oldReferences.array().length == 0;
+        }
+    }
+
     public record ShardCut(int shard, Cut cut, boolean held) {}
 
     public record OpenAuction(
@@ -67,14 +81,21 @@ public record Snapshot(
             List<Blind> blinds) {}
 
     public Snapshot {
-        if (version != version(payouts, upgrade, inheritedNames, lines)) {
-            throw new IllegalArgumentException(
-                    "a snapshot of version " + version + ", not " + version(payouts, upgrade, inheritedNames, lines));
+        if (version != version(payouts, upgrade, inheritedNames, lines, v5)) {
+            throw new IllegalArgumentException("a snapshot of version " + version + ", not "
+                    + version(payouts, upgrade, inheritedNames, lines, v5));
         }
     }
 
     static int version(
-            List<Payout> payouts, Optional<Upgrade> upgrade, List<String> inheritedNames, Optional<Lines> lines) {
+            List<Payout> payouts,
+            Optional<Upgrade> upgrade,
+            List<String> inheritedNames,
+            Optional<Lines> lines,
+            Optional<V5> v5) {
+        if (v5.isPresent()) {
+            return 6;
+        }
         if (lines.isPresent()) {
             return 5;
         }
@@ -95,6 +116,11 @@ public record Snapshot(
         return Wire.decode(Snapshot.class, whole.rewind().limit(length + omittedBytes(whole.getInt(0))));
     }
 
+    /** What a reader of the snapshot that starts with this page must know. */
+    static Edition edition(byte[] firstPage) {
+        return firstPage.length >= Integer.BYTES && ByteBuffer.wrap(firstPage).getInt() >= 6 ? Edition.V5 : Edition.V4;
+    }
+
     /** Its encoding, in pieces that each fit a message. */
     public List<byte[]> pages() {
         byte[] whole = Wire.encode(this);
@@ -108,6 +134,7 @@ public record Snapshot(
         return (version < 2 ? EMPTY_LIST_BYTES : 0)
                 + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0)
                 + (version < 4 ? EMPTY_LIST_BYTES : 0)
-                + (version < 5 ? EMPTY_OPTIONAL_BYTES : 0);
+                + (version < 5 ? EMPTY_OPTIONAL_BYTES : 0)
+                + (version < 6 ? EMPTY_OPTIONAL_BYTES : 0);
     }
 }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a ledger's accounts came from, and where they went. */
 final class Succession {
-    /** More than a ledger at every limit needs. */
-    private static final int MAX_PAGES = 96;
+    /** Enough for a ledger at every limit, with 40 million old references. */
+    private static final int MAX_PAGES = 256;
 
     private final Cluster cluster;
     private final List<byte[]> pages = new ArrayList<>();

@@ -2,8 +2,10 @@ package gavel.rehearsal.lies;
 
 import gavel.core.host.Host;
 import gavel.core.host.Meter;
+import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
+import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +37,11 @@ public abstract class ForwardingHost implements Host {
     @Override
     public Meter meter() {
         return host.meter();
+    }
+
+    @Override
+    public boolean knows(Peer peer, Edition rules) {
+        return host.knows(peer, rules);
     }
 
     @Override

@@ -153,7 +153,7 @@ final class LogWatch {
                 });
             case Command.OrderV1 _ -> PROGRESS.require(false, () -> "an order was logged in its retired form");
             case Command.PublishBlind _ -> PROGRESS.require(false, () -> "a blind with no proof was logged");
-            case Command.PublishProvedBlind _, Command.HoldShard _ -> {}
+            case Command.PublishProvedBlind _, Command.HoldShard _, Command.AdoptRules _ -> {}
         }
     }
 
@@ -216,6 +216,7 @@ final class LogWatch {
             case Command.Publish publish ->
                 "blind of " + publish.copies().getFirst().validator() + " for "
                         + name(publish.copies().getFirst().auction());
+            case Command.AdoptRules adopt -> "rules " + adopt.edition();
             case Command.HoldShard(Digest auction, int shard, var _) -> "shard " + shard + " holds " + name(auction);
             case Command.Settle(var settlement) -> "settlement of " + name(settlement.auction());
         };
