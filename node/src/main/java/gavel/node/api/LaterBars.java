@@ -36,7 +36,7 @@ final class LaterBars implements AutoCloseable {
     /**
      * Gives {@code step} the account for which the key may read. Both run on the core's thread. Without an answer the request fails.
      *
-     * @param objection what this ledger has against the key, which a later key or readmission overrules
+     * @param objection what this ledger has against the key, which counts for nothing if an account has since changed to that key
      */
     void asOwner(Request request, VerifyingKey key, Optional<Problem> objection, Consumer<Account> step) {
         Ledger ledger = backend.ledger();

@@ -108,7 +108,7 @@ public final class Replies {
      * What a cluster that has handed over must know of a key.
      *
      * @param barred whether the key asked about is revoked, or is a suspended account's
-     * @param first if it is an account's present key, that account's first, by which earlier clusters know it
+     * @param first if an account has changed to this key, its first one, by which earlier clusters know it
      */
     public record BarredKey(boolean barred, Optional<VerifyingKey> first) {
         public static BarredKey of(Ledger ledger, VerifyingKey key) {
@@ -116,7 +116,8 @@ public final class Replies {
             return new BarredKey(
                     ledger.isRevoked(key) || owner.filter(Account::suspended).isPresent(),
                     owner.filter(account -> account.key().equals(key))
-                            .map(account -> account.keys().getFirst()));
+                            .map(account -> account.keys().getFirst())
+                            .filter(first -> !first.equals(key)));
         }
     }
 
