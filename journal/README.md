@@ -17,6 +17,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Share work in spare time](spare-time.md) | what a bid costs, why niceness does not protect receipts, and balancing the end |
 | [From the close to the result](time-to-results.md) | the critical path, and cheaper links and witnesses |
 | [Key links](key-links.md) | a bid carries an earlier one's key, so that few need shares |
+| [Leaks in the opening](leaks-in-the-opening.md) | which of them no design can close, and what closing the others would take |
 | [Proving a blind](proved-blinds.md) | the log takes a blind only with a cut-and-choose proof |
 | [The curve kernel](curve-kernel.md) | our own arithmetic on the Vector API, in place of libsodium |
 | [Five limbs](wide-limbs.md) | on 512-bit vectors each column of a product is summed twice, in doubles and in longs |
@@ -30,6 +31,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Room](room.md) | a shard has one limit, shared out between validators and accounts |
 | [Revisions](revisions.md) | a bid's changes are numbered, so that the latest stands |
 | [Lines](lines.md) | a bid is a line, and one function says what stands |
+| [Marks](marks.md) | the tally knows a bid by its mark, on whatever line |
 | [The book of lines](book-of-lines.md) | how validators count deposits and room, and what becomes of an auction left open |
 | [The entry's layout](entry-layout.md) | one layout serves a quantity, sets and links |
 | [Clearing](clearing.md) | divisible lots in two passes, credit limits and sets |

@@ -2,6 +2,8 @@
 
 Found by an independent model reader of the promises. None is fixed, and none has had an attempt. Each test is expected to fail.
 
+[Leaks in the opening](../leaks-in-the-opening.md) weighs fixes for refused bids and withdrawn lots.
+
 | what happens | cause | test |
 | --- | --- | --- |
 | A refused bid is opened. | A refusal binds nobody, so whoever has the bytes can send them in again before the close. | `InsidersTest` |

@@ -6,14 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A book withdraws a bid by leaving it out, so the book's commit is all that the trader can show for that. */
 class DroppedBidReceiptTest extends Market {
     @Test
-    @ExpectedToFail(
-            value = "the file names no bid, so the audit judges the book's others",
-            withExceptions = AssertionError.class)
     void itsVerdictDoesNotDependOnTheBooksOtherBids() throws IOException {
         close = "+10m";
         open("dropped");

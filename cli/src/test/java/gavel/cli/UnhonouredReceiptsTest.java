@@ -29,7 +29,6 @@ class UnhonouredReceiptsTest {
     private final Instant close = Instant.now().plus(Duration.ofHours(2)).truncatedTo(ChronoUnit.SECONDS);
 
     @Test
-    @ExpectedToFail(value = "a list does not follow key links", withExceptions = AssertionError.class)
     void aBidThatAFalseLinkVoidsIsNotListedAsAcknowledged(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Player player = new Player(venue, "hydro", 10_000, close);
@@ -46,7 +45,7 @@ class UnhonouredReceiptsTest {
             send(bidding, bidding.sealer().sign(south, List.of(bidder)));
 
             List<String> listed = Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged");
-            assertThat(player.charged()).containsAll(listed);
+            assertThat(player.charged()).containsExactlyInAnyOrderElementsOf(listed);
         }
     }
 

@@ -1,6 +1,7 @@
 package gavel.client.audit;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.file.RowProofFile;
@@ -162,7 +163,13 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 Finding.Kind.FILE,
                 Export.rows(rank.shard()).name() + " is not the list that the validators signed");
         if (batch.entries().isCommit(rank.index())) {
-            return ofSet(claim, rows.committedBy(claim.slot()));
+            List<RevealedRow> members = rows.committedBy(claim.slot());
+            boolean isABook =
+                    !members.isEmpty() && batch.entries().scope(rank.index()).equals(Scope.SWEEP);
+            return claim.dropped()
+                    .filter(_ -> isABook)
+                    .map(bid -> ofDropped(claim, bid, members.getFirst().account(), rows))
+                    .orElseGet(() -> ofSet(claim, members));
         }
         boolean wellSigned = checked.wellSigned().get(rank.index())
                 && day.admits(batch.entries().key(rank.index()), rank.shard());
@@ -171,6 +178,19 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 .findFirst()
                 .map(row -> judge(claim, row, wellSigned))
                 .orElseGet(() -> of(Verdict.LOST, claim, "it is in the cut, and the signed rows leave it out"));
+    }
+
+    private static Complaint ofDropped(ReceiptFile claim, Digest bid, String account, RowList rows) {
+        return rows.rows()
+                .filter(row -> row.slot().equals(bid))
+                .findFirst()
+                .map(row -> row.account().equals(account)
+                        ? honoured(row)
+                        : of(Verdict.FALSE_RECEIPT, claim, "the receipt is real, but the bid is another account's"))
+                .orElseGet(() -> of(
+                        Verdict.OVERRIDDEN,
+                        claim,
+                        "the book that left the bid out is complete in the signed rows, and the bid has no row"));
     }
 
     private static Complaint ofSet(ReceiptFile claim, List<RevealedRow> members) {

@@ -8,11 +8,13 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.RevealedRow;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
 import gavel.wire.Tag;
@@ -28,9 +30,22 @@ public sealed interface Fact {
     @Tag(1)
     record Sealed(Entries entry, String lot, Optional<Ask> amount, String reference, Origin origin) implements Fact {}
 
-    /** An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then. */
+    /**
+     * An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then.
+     *
+     * @param linked the key in its link, if it has one and could be read
+     */
     @Tag(2)
-    record Found(Entries entry, String lot, Optional<Ask> amount, boolean lackedKey) implements Fact {}
+    record Found(
+            Entries entry,
+            String lot,
+            Optional<Ask> amount,
+            @Added Optional<BidKey> linked,
+            boolean lackedKey) implements Fact {
+        Found(Entries entry, String lot, Optional<Ask> amount, boolean lackedKey) {
+            this(entry, lot, amount, Optional.empty(), lackedKey);
+        }
+    }
 
     /** Receipts from one batch, which share its certificate. */
     @Tag(3)

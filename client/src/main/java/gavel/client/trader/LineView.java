@@ -262,7 +262,7 @@ final class LineView {
             return State.UNCONFIRMED;
         } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
-        } else if (mayBePlacedUnseen(word)) {
+        } else if (mayBePlacedUnseen(word) || mayNotOpen(word)) {
             return State.UNCONFIRMED;
         } else if (!view.counts(word)) {
             return view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
@@ -282,6 +282,10 @@ final class LineView {
                 && view.auction().stage() != Stage.CANCELLED;
     }
 
+    private boolean mayNotOpen(Word word) {
+        return view.counts(word) && word.listing.falseLinks().cutsOff(word);
+    }
+
     private boolean isPending(Word word) {
         return view.counts(word) ? word.wasCutOff() || (!word.isProven() && !word.hasFailed()) : view.isOpen();
     }
@@ -289,6 +293,8 @@ final class LineView {
     private Optional<String> remark(Word word, State state) {
         if (state == State.UNCONFIRMED && isUntimed() && firm.equals(top())) {
             return Optional.of(UNTIMED);
+        } else if (state == State.UNCONFIRMED && mayNotOpen(word)) {
+            return Optional.of("another entry under your key has a false link to it, so it may not open: replace it");
         } else if (state == State.UNCONFIRMED && mayBePlacedUnseen(word)) {
             return Optional.of("the folder has not read the new listing, where it may have been placed again");
         } else if (hasUnsharedChange() && shown().equals(Optional.of(word))) {

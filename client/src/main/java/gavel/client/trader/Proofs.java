@@ -4,6 +4,7 @@ import gavel.client.ClusterException;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.file.ReceiptFile;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,11 @@ record Proofs(View view) {
     }
 
     Bids.Proof of(String which, Survey.Reading reading) {
-        Word word = bySlot(which).orElseGet(() -> latest(BidName.of(which), reading));
+        List<Word> downwards = bySlot(which).map(List::of).orElseGet(() -> line(BidName.of(which), reading));
+        Word word = Collections.min(downwards, Comparator.comparing(Word::hasFailed));
+        Optional<Word> dropped = downwards.stream()
+                .filter(bid -> word.isCommit() && !bid.isWithdrawal())
+                .max(Comparator.comparing(Word::isProven).thenComparing(view.order()));
         Evidence evidence = word.evidence().orElseThrow(() -> {
             String problem = "there is no receipt for slot " + word.slot;
             return word.hasFailed() || view.auction().hasEnded()
@@ -30,10 +35,13 @@ record Proofs(View view) {
                     : new ClusterException(false, problem + " yet. Name an earlier slot for its receipt");
         });
         return new Bids.Proof(
-                evidence instanceof ReceiptFile receipt ? receipt.about(word.slot) : evidence, reading.doubt());
+                evidence instanceof ReceiptFile receipt
+                        ? dropped.map(bid -> receipt.dropping(bid.slot)).orElseGet(() -> receipt.about(word.slot))
+                        : evidence,
+                reading.doubt());
     }
 
-    private Word latest(BidName name, Survey.Reading reading) {
+    private List<Word> line(BidName name, Survey.Reading reading) {
         List<LineView> lines = new Finder(view).find(name, Set.of()).lines();
         if (lines.size() > 1) {
             throw new IllegalArgumentException(name.ambiguity(lines.size()));
@@ -42,11 +50,11 @@ record Proofs(View view) {
                 .flatMap(line -> line.all().stream())
                 .filter(word -> word.listing.equals(view.present()))
                 .toList();
-        return here.stream()
-                .min(Comparator.comparing(Word::hasFailed))
-                .orElseThrow(() -> reading.shortfall()
-                        .<RuntimeException>map(shortfall -> shortfall)
-                        .orElseGet(
-                                () -> new IllegalArgumentException("no bid in this listing has " + name.describe())));
+        if (here.isEmpty()) {
+            throw reading.shortfall()
+                    .<RuntimeException>map(shortfall -> shortfall)
+                    .orElseGet(() -> new IllegalArgumentException("no bid in this listing has " + name.describe()));
+        }
+        return here;
     }
 }

@@ -4,6 +4,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -111,21 +113,24 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
                 .toList();
         return inRuns(sound, run -> {
             Entries all = Entries.concat(run);
-            List<List<Content>> byKey =
-                    keys.stream().map(key -> sealer.read(key, all)).toList();
+            List<List<Optional<BidKey>>> byKey =
+                    keys.stream().map(key -> sealer.bidKeys(key, all)).toList();
             return IntStream.range(0, run.size())
-                    .mapToObj(i -> new Fact.Found(
+                    .mapToObj(i -> found(
                             run.get(i),
-                            listing.lots().get(all.lot(i)).name(),
+                            listing.lots().get(all.lot(i)),
                             byKey.stream()
-                                    .flatMap(contents ->
-                                            Ask.in(
-                                                    contents.get(i),
-                                                    listing.lots().get(all.lot(i)))
-                                                    .stream())
+                                    .flatMap(bidKeys -> bidKeys.get(i).stream())
                                     .findFirst(),
                             keys.stream().noneMatch(key -> key.verifyingKey().equals(all.key(i)))));
         });
+    }
+
+    private static Fact.Found found(Entries entry, Listing.Lot lot, Optional<BidKey> key, boolean lackedKey) {
+        Content content = key.map(it -> entry.open(0, it)).orElse(Content.NONE);
+        boolean passesOn = content.isOpen() && entry.hasLink(0) && entry.tag(0) == Entries.NO_TAG;
+        Optional<BidKey> linked = key.filter(_ -> passesOn).map(it -> it.follow(entry.link(0)));
+        return new Fact.Found(entry, lot.name(), Ask.in(content, lot), linked, lackedKey);
     }
 
     /** Works on every processor, and keeps the order. */

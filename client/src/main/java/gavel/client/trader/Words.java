@@ -43,6 +43,7 @@ final class Words {
     private final LineIndex lines =
             new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
+    private final FalseLinks falseLinks = new FalseLinks();
     private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
     private final Set<Word> untimed = new LinkedHashSet<>();
@@ -122,6 +123,10 @@ final class Words {
 
     int count() {
         return bySlot.size() + sets.staged().size() + sets.commits().size();
+    }
+
+    FalseLinks falseLinks() {
+        return falseLinks;
     }
 
     Sets sets() {
@@ -257,11 +262,16 @@ final class Words {
             case Fact.Found found -> {
                 Word word = add(found.entry(), found.lot(), found.amount());
                 name(word, "");
+                if (!word.isOwn()) {
+                    falseLinks.add(found);
+                }
                 var _ = found.lackedKey() ? lackedKey.add(word) : lackedKey.remove(word);
             }
             case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> leaves) ->
                 leaves.forEach(leaf -> learn(leaf.slot(), word -> {
-                    word.receipt = word.receipt.or(() -> Optional.of(new Receipt(certificate, leaf.path())));
+                    Receipt receipt = new Receipt(certificate, leaf.path());
+                    word.receipt = word.receipt.or(() -> Optional.of(receipt));
+                    falseLinks.add(word, receipt);
                 }));
             case Fact.TurnedAway(Digest slot, Reason reason) ->
                 learn(slot, word -> word.against = word.hasFailed() ? word.against : Optional.of(reason));

@@ -222,6 +222,15 @@ public record Sealer(Cluster cluster, Digest auction) {
      * withdrawal, a plain or write-only bid, and another key's or auction's entry. Signatures are not checked here.
      */
     public List<Content> read(SigningKey key, Entries entries) {
+        List<Optional<BidKey>> keys = bidKeys(key, entries);
+        return IntStream.range(0, entries.count())
+                .mapToObj(
+                        i -> keys.get(i).map(bidKey -> entries.open(i, bidKey)).orElse(Content.NONE))
+                .toList();
+    }
+
+    /** The key of each entry that the account's key can {@link #read}. */
+    public List<Optional<BidKey>> bidKeys(SigningKey key, Entries entries) {
         KeySecrets secrets = new KeySecrets(key, auction);
         int[] bids =
                 IntStream.range(0, entries.count()).filter(entries::isSealed).toArray();
@@ -231,12 +240,12 @@ public record Sealer(Cluster cluster, Digest auction) {
                 Arrays.stream(bids)
                         .mapToObj(i -> secrets.randomness(entries.bytes(), i * entries.entrySize()))
                         .toList());
-        List<Content> contents = new ArrayList<>(Collections.nCopies(entries.count(), Content.NONE));
+        List<Optional<BidKey>> bidKeys = new ArrayList<>(Collections.nCopies(entries.count(), Optional.empty()));
         for (int i = 0; i < bids.length; i++) {
             int bid = bids[i];
-            keys.get(i).ifPresent(k -> contents.set(bid, entries.open(auction, bid, k)));
+            bidKeys.set(bid, keys.get(i).map(k -> entries.bidKey(auction, bid, k)));
         }
-        return contents;
+        return bidKeys;
     }
 
     /** Seals and signs plain bids, which are write-only. Many cost far less each. {@code random} must be secure. */
