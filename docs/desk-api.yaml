@@ -8,7 +8,7 @@ info:
     in the clear, so never send them through a proxy.
 
     The statuses 400, 401, 403, 409, 413 and 503 mean that the bids are as they were. After any other failure that is not
-    known. Status 200 alone confirms nothing: read the `verdict`, and the `caveats` where there are any.
+    known. Status 200 alone confirms nothing: read the `conclusion`, a book's `verdict`, or a list's `caveats`.
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 
@@ -357,8 +357,9 @@ components:
         message: {type: string}
     Outcome:
       type: object
-      required: [auction, rows, caveats]
+      required: [auction, conclusion, rows, caveats]
       properties:
+        conclusion: {type: string, enum: [confirmed, unconfirmed, needs_attention], description: Only `confirmed` says that what stands equals what was asked.}
         auction: {$ref: "#/components/schemas/Auction"}
         rows: {type: array, items: {$ref: "#/components/schemas/OutcomeRow"}}
         caveats: {$ref: "#/components/schemas/Caveats"}

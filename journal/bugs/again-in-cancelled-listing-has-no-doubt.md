@@ -4,6 +4,8 @@
 
 **How it showed.** In Java, `Request.Again` on a listing that was cancelled while the machine slept gives no row and no doubt, and places nothing.
 
-**Cause.** Not traced.
+**Cause.** It planned without a read, in a listing where nothing waited. Success was judged row by row, so a request with no rows could not fail.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.placingAgainInAListingThatWasCancelledUnheardIsNotConfirmed`.
+**Fix.** The [end check](../end-check.md) also looks at the listing, and at bids that still wait. The same mistake confirmed an `Again` whose late read showed further waiting bids.
+
+**Test.** `TellingTest.placingAgainWithNoReadTellsOfABidThatStillWaits`, and `WrongBidTest.placingAgainInAListingThatWasCancelledUnheardIsNotConfirmed`.

@@ -6,4 +6,6 @@
 
 **Cause.** By reading, the command takes the first bid of an outcome that has none.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.aBidThatAnEmptyBookOvertakesEndsWithAnAnswer`.
+**Fix.** It says that nothing was placed, and why, and exits with 1.
+
+**Test.** `WrongBidTest.aBidThatAnEmptyBookOvertakesEndsWithAnAnswer`.

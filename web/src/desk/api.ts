@@ -127,6 +127,7 @@ export type Verdict = "done" | "unconfirmed" | "refused" | "overridden" | "passe
 
 export interface Outcome {
   auction: Auction;
+  conclusion: "confirmed" | "unconfirmed" | "needs_attention";
   rows: { step: Step; verdict: Verdict; bid?: OwnBid; why?: string }[];
   caveats: Caveats;
 }

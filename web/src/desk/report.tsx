@@ -33,6 +33,8 @@ const NOT_DONE: [Verdict, string, Tone][] = [
   ["passed_over", "Not applied, since that bid was replaced or withdrawn before", "wait"],
 ];
 
+const TONES: Record<Outcome["conclusion"], Tone> = { confirmed: "good", unconfirmed: "wait", needs_attention: "bad" };
+
 function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
   const [only] = rows;
   if (only?.verdict === "done" && rows.length === 1 && (kind === "replace" || kind === "withdraw")) {
@@ -70,7 +72,7 @@ function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone]
       rows.some(({ verdict }) => verdict === "passed_over") &&
       "To place such a bid afresh, give it a new reference.",
   ];
-  return [sentences.filter(Boolean).join("\n"), troubles[0]?.tone ?? "good"];
+  return [sentences.filter(Boolean).join("\n"), troubles[0]?.tone ?? TONES[outcome.conclusion]];
 }
 
 /** The replacements that were left out because their bids had changed, and that can still be made. */
@@ -148,7 +150,8 @@ export function Failure({ error }: { error: unknown }) {
   const said = message(error).replace(/^nothing was sent( or stored)?:\s*/, "");
   return (
     <Answer tone="bad" about={error}>
-      {error instanceof Declined && "Nothing was sent or stored.\n"}
+      {error instanceof Declined &&
+        (said.startsWith("the book was not set") ? "That book will never count.\n" : "Nothing was sent or stored.\n")}
       {error instanceof Declined && error.why === "outage"
         ? `Too few validators can be reached (${said}). Give it again when they are back.`
         : sentence(said)}

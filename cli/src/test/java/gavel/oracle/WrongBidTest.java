@@ -282,7 +282,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the command looks for a bid that its outcome lacks", withExceptions = AssertionError.class)
     void aBidThatAnEmptyBookOvertakesEndsWithAnAnswer() {
         check("""
                 other stalled> place north 30
@@ -291,9 +290,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it finds nothing waiting in the old listing, and has no doubt",
-            withExceptions = AssertionError.class)
     void placingAgainInAListingThatWasCancelledUnheardIsNotConfirmed() {
         check("""
                 main java> place north 50

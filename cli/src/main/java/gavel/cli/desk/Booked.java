@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param reasons why it is not confirmed
  */
 record Booked(
-        Verdict verdict,
+        Outcome.Conclusion verdict,
         List<String> reasons,
         Optional<Digest> commit,
         long placed,
@@ -23,12 +23,6 @@ record Booked(
         long withdrawn,
         long unchanged) {
     private static final int MOST_REASONS = 20;
-
-    enum Verdict {
-        CONFIRMED,
-        UNCONFIRMED,
-        NEEDS_ATTENTION
-    }
 
     static Booked of(Outcome outcome) {
         Caveats caveats = outcome.caveats();
@@ -41,24 +35,13 @@ record Booked(
                 .limit(MOST_REASONS)
                 .toList();
         return new Booked(
-                verdict(outcome),
+                outcome.conclusion(),
                 reasons,
                 outcome.commit(),
                 count(outcome, Action.PLACE),
                 count(outcome, Action.REPLACE),
                 count(outcome, Action.WITHDRAW),
                 count(outcome, Action.KEEP) + count(outcome, Action.REPEAT));
-    }
-
-    private static Verdict verdict(Outcome outcome) {
-        List<Outcome.Verdict> amiss = outcome.rows().stream()
-                .map(Outcome.Row::verdict)
-                .filter(verdict -> verdict != Outcome.Verdict.DONE)
-                .toList();
-        if (outcome.caveats().doubt().isPresent() || amiss.contains(Outcome.Verdict.UNCONFIRMED)) {
-            return Verdict.UNCONFIRMED;
-        }
-        return amiss.isEmpty() && outcome.caveats().alerts().isEmpty() ? Verdict.CONFIRMED : Verdict.NEEDS_ATTENTION;
     }
 
     private static long count(Outcome outcome, Action action) {

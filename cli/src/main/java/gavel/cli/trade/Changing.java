@@ -204,7 +204,7 @@ abstract class Changing extends Sending {
             String summary = "In %s, %d of %s withdrawn."
                     .formatted(
                             outcome.auction().name(),
-                            rows.stream().filter(row -> !isAmiss(row)).count(),
+                            rows.stream().filter(row -> !row.isAmiss()).count(),
                             Words.count(rows.size(), "bid"));
             printTable(outcome, table, new Sent(outcome), summary);
         }

@@ -117,9 +117,15 @@ abstract class Placing extends Sending {
 
         @Override
         void report(Client client, Outcome outcome) {
-            if (withoutLeftOut(outcome).rows().isEmpty()) {
+            Outcome given = withoutLeftOut(outcome);
+            if (given.bids().isEmpty()) {
                 var _ = tell(outcome.caveats());
-                throw new Failure(Exit.FAILED, "nothing was placed");
+                throw new Failure(
+                        Exit.FAILED,
+                        given.rows().stream()
+                                .flatMap(row -> row.why().stream())
+                                .map(why -> ": " + why)
+                                .collect(Collectors.joining("", "nothing was placed", "")));
             }
             OwnBid bid = outcome.bids().getFirst();
             if (outcome.rows().getFirst().verdict() == Verdict.PASSED_OVER) {
@@ -197,7 +203,7 @@ abstract class Placing extends Sending {
                     count(outcome, Plan.Action.WITHDRAW),
                     outcome.commit(),
                     outcome.caveats().doubt());
-            boolean isSet = outcome.rows().stream().noneMatch(Sending::isAmiss)
+            boolean isSet = outcome.rows().stream().noneMatch(Outcome.Row::isAmiss)
                     && booked.doubt().isEmpty();
             String summary = "In %s, the book %s: %d added, %d changed, %d unchanged, %d withdrawn."
                     .formatted(

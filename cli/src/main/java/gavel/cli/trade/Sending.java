@@ -107,35 +107,28 @@ abstract class Sending extends TraderAction {
     }
 
     private Exit finish(Outcome outcome) {
-        List<Outcome.Row> amiss =
-                outcome.rows().stream().filter(Sending::isAmiss).toList();
-        amiss.stream()
+        outcome.rows().stream()
                 .filter(row -> row.verdict() != Verdict.LEFT_OUT)
                 .flatMap(row -> row.why().map(why -> heading(row) + why).stream())
                 .distinct()
                 .limit(MOST_SHOWN)
                 .forEach(this::remark);
-        Exit exit = tell(outcome.caveats());
-        if (amiss.stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
+        var _ = tell(outcome.caveats());
+        if (outcome.rows().stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
             note((outcome.commit().isPresent()
                             ? ""
                             : "What is unconfirmed is stored in the folder, and may or may not count. ")
                     + "Give the same command again: it cannot place a bid twice.");
-            return Exit.UNAVAILABLE;
         }
-        return exit == Exit.OK && !amiss.isEmpty() ? Exit.FAILED : exit;
+        return switch (outcome.conclusion()) {
+            case CONFIRMED -> Exit.OK;
+            case UNCONFIRMED -> Exit.UNAVAILABLE;
+            case NEEDS_ATTENTION -> Exit.FAILED;
+        };
     }
 
     private static String heading(Outcome.Row row) {
         return row.verdict() == Verdict.UNCONFIRMED ? "Not confirmed: " : "Not done: ";
-    }
-
-    static boolean isAmiss(Outcome.Row row) {
-        return switch (row.verdict()) {
-            case DONE -> false;
-            case PASSED_OVER, UNCONFIRMED, REFUSED, OVERRIDDEN, WAITING -> true;
-            case LEFT_OUT -> row.step().whyLeftOut().isPresent();
-        };
     }
 
     /** What has become of the bid that a row which was passed over once named. */
@@ -159,7 +152,7 @@ abstract class Sending extends TraderAction {
     /** At a terminal, a long table shows only the bids that are not in order. */
     final void printTable(Outcome outcome, TableOptions table, Object value, String summary) {
         List<OwnBid> shown = outcome.rows().stream()
-                .filter(row -> !table.isText() || outcome.rows().size() <= MOST_SHOWN || isAmiss(row))
+                .filter(row -> !table.isText() || outcome.rows().size() <= MOST_SHOWN || row.isAmiss())
                 .flatMap(row -> row.bid().stream())
                 .toList();
         try {

@@ -18,18 +18,18 @@ class BookedTest {
     @Test
     void onlyRowsThatAreDoneConfirmABook() {
         assertThat(Outcome.Verdict.values())
-                .filteredOn(row -> verdict(row, empty()) == Booked.Verdict.CONFIRMED)
+                .filteredOn(row -> verdict(row, empty()) == Outcome.Conclusion.CONFIRMED)
                 .containsExactly(Outcome.Verdict.DONE);
     }
 
     @Test
     void aDoubtOrAnAlertOutweighsTheRows() {
-        assertThat(verdict(Outcome.Verdict.DONE, Optional.of("no quorum"))).isEqualTo(Booked.Verdict.UNCONFIRMED);
+        assertThat(verdict(Outcome.Verdict.DONE, Optional.of("no quorum"))).isEqualTo(Outcome.Conclusion.UNCONFIRMED);
         assertThat(verdict(Outcome.Verdict.DONE, empty(), "other bids stand"))
-                .isEqualTo(Booked.Verdict.NEEDS_ATTENTION);
+                .isEqualTo(Outcome.Conclusion.NEEDS_ATTENTION);
     }
 
-    private static Booked.Verdict verdict(Outcome.Verdict row, Optional<String> doubt, String... alerts) {
+    private static Outcome.Conclusion verdict(Outcome.Verdict row, Optional<String> doubt, String... alerts) {
         var auction = new AuctionInfo(Digest.fromHex("00".repeat(32)), "day", 1, 1, Stage.OPEN, empty());
         var step = new Plan.Step(
                 Plan.Action.WITHDRAW,

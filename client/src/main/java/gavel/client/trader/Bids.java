@@ -269,7 +269,8 @@ public final class Bids {
                         .toList(),
                 view.earlier(),
                 auction.exposure(view),
-                auction.caveats(view, reading, List.of(), notes).orInDoubt(pendingBook(view))));
+                auction.caveats(view, reading, new Unordered(view).warnings(), notes)
+                        .orInDoubt(pendingBook(view))));
     }
 
     private Optional<String> pendingBook(View view) {

@@ -132,13 +132,13 @@ final class Command {
 
     private Outcome sendStored(Stored stored, Request request, Read read) {
         if (stored.planned().together()) {
-            Outcome outcome = new Committing(stored, progress, patience).deliver();
+            Outcome outcome = new Committing(stored, progress, patience).deliver(request);
             return wasDated ? outcome : dateBook(stored, request, outcome);
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
         }
-        Outcome outcome = deliver(stored);
+        Outcome outcome = deliver(Optional.of(request), stored);
         return needsRenewal(stored, request, outcome)
                 ? giveAgain(stored.auction(), Renewal.pinned(request, outcome))
                         .map(second -> Renewal.merged(request, outcome, second))
@@ -163,7 +163,8 @@ final class Command {
 
     private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
         if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(store(auction, false, () -> Planner.finishing(auction.setting(reading, caller))));
+            var _ = deliver(
+                    Optional.empty(), store(auction, false, () -> Planner.finishing(auction.setting(reading, caller))));
         }
     }
 
@@ -220,7 +221,7 @@ final class Command {
                 // The first steps say what the trader changed.
                 boolean stood = undated.rows().stream().allMatch(row -> row.verdict() == Outcome.Verdict.DONE);
                 Stored told = new Stored(auction, (stood ? first : second).planned(), second.sealed(), second.commit());
-                return new Committing(told, Progress.NONE, patience).deliver();
+                return new Committing(told, Progress.NONE, patience).deliver(book);
             }
         } catch (ClusterException | UncheckedIOException _) {
             // The first counts, so this must not say that the bids are as they were.
@@ -330,7 +331,7 @@ final class Command {
         return Survey.await(answer, answered ? patience : BRIEF);
     }
 
-    private Outcome deliver(Stored stored) {
+    private Outcome deliver(Optional<Request> request, Stored stored) {
         OwnAuction auction = stored.auction();
         List<Word> sent = stored.toSend();
         Survey.Reading first = sendAndRead(auction, sent);
@@ -347,6 +348,7 @@ final class Command {
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
             Verdicts verdicts = new Verdicts(
+                    request,
                     stored.planned(),
                     stored.sealed(),
                     view,
@@ -374,7 +376,9 @@ final class Command {
         try {
             Read read = read(addressed, request, false);
             Stored stored = store(read.auction(), request, read.soFar());
-            return Optional.of(stored).filter(it -> it.planned().isClean()).map(this::deliver);
+            return Optional.of(stored)
+                    .filter(it -> it.planned().isClean())
+                    .map(it -> deliver(Optional.of(request), it));
         } catch (ClusterException | IllegalArgumentException | UncheckedIOException _) {
             // The first entries are stored, and their verdicts say that they are not confirmed.
             return Optional.empty();

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record Committing(Command.Stored stored, Progress progress, Duration patience) {
     /** Throws if the book is sure not to count. */
-    Outcome deliver() {
+    Outcome deliver(Request book) {
         OwnAuction auction = stored.auction();
         Optional<Entries> commit = stored.commit().map(this::sendMembers);
         commit.ifPresent(this::sendCommit);
@@ -37,7 +37,8 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
             Optional<String> unsure = proven
                     ? reading.doubt().map(why -> "the book could not be read back, since " + why)
                     : Optional.of("the book's commit has no receipt, so either all of the book counts or none of it");
-            BookVerdicts verdicts = new BookVerdicts(stored.planned().steps(), view, unsure);
+            Verdicts verdicts =
+                    new Verdicts(Optional.of(book), stored.planned(), List.of(), view, unsure, Optional.empty());
             Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
             return new Outcome(view.auction(), verdicts.rows(), caveats.orInDoubt(unsure), slot);
         });

@@ -291,6 +291,7 @@ final class LineView {
     }
 
     private Optional<String> remark(Word word, State state) {
+        Optional<String> unordered = new Unordered(view).warning(this, word);
         if (state == State.UNCONFIRMED && isUntimed() && firm.equals(top())) {
             return Optional.of(UNTIMED);
         } else if (state == State.UNCONFIRMED && mayNotOpen(word)) {
@@ -299,10 +300,8 @@ final class LineView {
             return Optional.of("the folder has not read the new listing, where it may have been placed again");
         } else if (hasUnsharedChange() && shown().equals(Optional.of(word))) {
             return Optional.of(UNSHARED);
-        } else if ((state == State.ACKNOWLEDGED || state == State.WAITING) && mayOverrideLaterWord(word)) {
-            return Optional.of(
-                    "your instruction for %s was given without the validators' time, and another machine's overrides it though it may be earlier: give yours again if you still mean it"
-                            .formatted(id.lot()));
+        } else if ((state == State.ACKNOWLEDGED || state == State.WAITING) && unordered.isPresent()) {
+            return unordered;
         } else if (state == State.ACKNOWLEDGED && word.exceedsItsDeposit()) {
             return Optional.of(UNCOVERED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {
@@ -314,16 +313,6 @@ final class LineView {
                 word.listing.equals(view.present())
                         ? "the listing was cancelled"
                         : "it has not been placed again since the postponement");
-    }
-
-    /** Whether this folder's last instruction says something else, and has no date to show which of the two came first. */
-    private boolean mayOverrideLaterWord(Word bid) {
-        return view.isOpen()
-                && first(word -> !word.origin().equals(Origin.ELSEWHERE))
-                        .filter(own -> !own.saysTheSame(bid) && view.order().compare(own, bid) < 0)
-                        .flatMap(own -> own.origin().unread())
-                        .filter(unread -> !unread.hasEstimate())
-                        .isPresent();
     }
 
     /** Whether the two words are about one bid, if nothing lies between them. */

@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import gavel.protocol.api.AuctionInfo;
 import gavel.wire.Digest;
 import java.util.List;
@@ -40,7 +42,34 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
      * @param bid the one that it placed, asked for or withdrew. It is empty for a withdrawal from a lot that showed none
      * @param why for people, unless it is done
      */
-    public record Row(Plan.Step step, Verdict verdict, Optional<OwnBid> bid, Optional<String> why) {}
+    public record Row(Plan.Step step, Verdict verdict, Optional<OwnBid> bid, Optional<String> why) {
+        /** Whether it is not as the request asked. */
+        @JsonIgnore
+        public boolean isAmiss() {
+            boolean isExcepted = step.action() == Plan.Action.LEAVE_OUT && step.whyLeftOut().isEmpty();
+return verdict != Verdict.DONE && !isExcepted;
+        }
+    }
+
+    /** What came of the request as a whole. */
+    public enum Conclusion {
+        /** What stands equals what was asked. Nothing else is a success. */
+        CONFIRMED,
+        /** That is not known. The same request is safe to give again. */
+        UNCONFIRMED,
+        /** It does not, or the trader has something to put right. The rows and the alerts say what. */
+        NEEDS_ATTENTION
+    }
+
+    @JsonProperty
+    public Conclusion conclusion() {
+        if (caveats.doubt().isPresent() || rows.stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
+            return Conclusion.UNCONFIRMED;
+        }
+        return caveats.alerts().isEmpty() && rows.stream().noneMatch(Row::isAmiss)
+                ? Conclusion.CONFIRMED
+                : Conclusion.NEEDS_ATTENTION;
+    }
 
     public List<OwnBid> bids() {
         return rows.stream().flatMap(row -> row.bid().stream()).toList();

@@ -5,6 +5,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
+import gavel.protocol.ledger.Stage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,9 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Says what came of a plan, by the view after its entries were sent and the cluster was read again. */
+/** Says what came of a plan, once its entries were sent and the cluster was read again: the {@link EndCheck}, or why that fails. */
 final class Verdicts {
     static final String OVERRIDDEN = "a later instruction for this bid has taken its place";
     static final String WAITS = "the listing was cancelled, and this waits for the next as the bid's last word";
@@ -49,12 +51,19 @@ final class Verdicts {
     private final Set<LineId> doubled = new HashSet<>();
 
     private final Set<LineId> shown;
+    private final EndCheck check;
 
     /**
-     * @param doubt why that read did not reach a quorum, if it did not
+     * @param doubt why that read did not reach a quorum, or why a book's commit may not count
      * @param strays which validators' clocks are wrong, which would explain a missing receipt
      */
-    Verdicts(Planner.Planned planned, List<Word> sealed, View view, Optional<String> doubt, Optional<String> strays) {
+    Verdicts(
+            Optional<Request> request,
+            Planner.Planned planned,
+            List<Word> sealed,
+            View view,
+            Optional<String> doubt,
+            Optional<String> strays) {
         this.planned = planned;
         this.view = view;
         this.doubt = doubt;
@@ -73,10 +82,12 @@ final class Verdicts {
                 doubled.add(word.id);
             }
         });
+        this.check = new EndCheck(request, planned.expected(), view, shown);
     }
 
     List<Outcome.Row> rows() {
-        return planned.steps().stream().map(this::row).toList();
+        IntStream rows = IntStream.range(0, planned.steps().size());
+        return (planned.together() ? rows.parallel() : rows).mapToObj(this::row).toList();
     }
 
     /** For what the plan sent beside its steps, such as the copies of withdrawals. */
@@ -90,13 +101,18 @@ final class Verdicts {
 
     /** What the trader has to put right, though the rows may be done. */
     List<String> alerts() {
+        if (planned.steps().isEmpty() && view.auction().stage() == Stage.CANCELLED) {
+            return List.of("the listing was cancelled, so this did nothing: give it again in the new listing");
+        }
         Set<String> lots = shown.stream().map(LineId::lot).collect(Collectors.toSet());
+        Optional<String> uncommitted =
+                view.uncommitted(lot -> planned.together() ? doubt.isEmpty() : lots.contains(lot));
         return Stream.of(
-                        unexpected(),
+                        check.differences(),
                         undone(),
                         swept(),
                         stillUndated(),
-                        view.uncommitted(lots::contains).stream().toList())
+                        uncommitted.stream().toList())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -115,18 +131,6 @@ final class Verdicts {
                                                 .orElse("withdrawal"),
                                         word.id.lot()))
                 .sorted()
-                .toList();
-    }
-
-    /** Another machine may have bid on a lot since the plan, or before it and unseen. */
-    private List<String> unexpected() {
-        return planned.expected().entrySet().stream()
-                .flatMap(lot -> view.on(lot.getKey()).stream()
-                        .filter(line -> !shown.contains(line.id())
-                                && !lot.getValue().contains(line.id().line())))
-                .flatMap(line -> line.possibleBid().stream())
-                .map(bid -> "the account has another bid%s on %s, in slot %s"
-                        .formatted(bid.amount.map(amount -> " of " + amount).orElse(""), bid.id.lot(), bid.slot))
                 .toList();
     }
 
@@ -191,7 +195,8 @@ final class Verdicts {
                 .filter(_ -> another);
     }
 
-    private Outcome.Row row(Step step) {
+    private Outcome.Row row(int row) {
+        Step step = planned.steps().get(row);
         Optional<Word> own = Optional.ofNullable(words.get(line(step)));
         LineView line = view.line(own.map(it -> it.id).orElseGet(() -> line(step)));
         if (step.action() == Action.LEAVE_OUT) {
@@ -202,12 +207,9 @@ final class Verdicts {
             return new Outcome.Row(
                     step, Verdict.LEFT_OUT, isVoid ? step.from() : line.bid().or(step::from), step.whyLeftOut());
         }
-        Optional<Word> word = own.or(() -> line.top().filter(sweep -> sweep.equals(words.get(sweep.id))))
+        Optional<Word> word = own.or(() -> line.top().filter(top -> EndCheck.says(top, step, Optional.empty())))
                 .map(it -> orFirstTry(line, it));
-        Judged judged = word.map(it -> judge(line, it))
-                .orElseGet(() -> step.action() == Action.PASS_OVER
-                        ? new Judged(Verdict.DONE, Optional.empty())
-                        : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN));
+        Judged judged = judge(row, line, word);
         Verdict verdict = judged.verdict();
         Optional<Word> bid = switch (step.action()) {
             case WITHDRAW -> line.shown();
@@ -218,7 +220,9 @@ final class Verdicts {
             default ->
                 verdict == Verdict.DONE
                         ? line.firm()
-                        : word.filter(it -> !it.isWithdrawal()).or(line::shown);
+                        : word.filter(it -> !it.isWithdrawal())
+                                // Until its commit is known, a book's line shows the bid from before.
+                                .or(() -> line.shown().filter(_ -> !planned.together() || doubt.isEmpty()));
         };
         // Nothing shows that the trader took it back: it may have lost to an earlier instruction.
         if (step.action() == Action.PASS_OVER
@@ -229,7 +233,7 @@ final class Verdicts {
         }
         return new Outcome.Row(
                 step,
-                verdict == Verdict.DONE && step.action() == Action.PASS_OVER ? Verdict.PASSED_OVER : verdict,
+                verdict,
                 bid.map(line::bid).map(it -> it.answering(step.reference(), verdict == Verdict.UNCONFIRMED)),
                 judged.why());
     }
@@ -243,8 +247,43 @@ final class Verdicts {
                 .orElse(word);
     }
 
+    private Judged judge(int row, LineView line, Optional<Word> word) {
+        Step step = planned.steps().get(row);
+        boolean passesOver = step.action() == Action.PASS_OVER;
+        boolean isSure =
+                doubt.isEmpty() && word.filter(it -> lacksDate(line, it)).isEmpty();
+        if (isSure && check.holds(step, line, word)) {
+            return check.missedBy(row)
+                    .map(bid -> new Judged(
+                            Verdict.OVERRIDDEN,
+                            "another bid with this name may still stand on %s, in slot %s"
+                                    .formatted(bid.id.lot(), bid.slot)))
+                    .orElse(new Judged(passesOver ? Verdict.PASSED_OVER : Verdict.DONE, Optional.empty()));
+        } else if (planned.together()) {
+            return whyNotSet(line);
+        }
+        return word.map(it -> whyNot(line, it))
+                .orElseGet(() -> passesOver
+                        ? new Judged(Verdict.PASSED_OVER, Optional.empty())
+                        : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN));
+    }
+
+    private Judged whyNotSet(LineView line) {
+        Optional<String> whyVoid = line.top().isPresent()
+                ? Optional.empty()
+                : view.wordsOn(line.id()).stream().findFirst().flatMap(view::whyVoid);
+        if (doubt.isPresent()) {
+            return new Judged(Verdict.UNCONFIRMED, doubt);
+        } else if (whyVoid.isPresent()) {
+            return new Judged(Verdict.REFUSED, whyVoid);
+        }
+        return view.auction().stage() == Stage.CANCELLED
+                ? new Judged(Verdict.WAITING, WAITS)
+                : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
+    }
+
     /** A higher word that says the same is no override: two machines may have been given one file. */
-    private Judged judge(LineView line, Word word) {
+    private Judged whyNot(LineView line, Word word) {
         List<Word> since = line.downTo(word);
         if (view.isVoid(word)) {
             return new Judged(Verdict.REFUSED, view.whyVoid(word));
@@ -281,10 +320,14 @@ final class Verdicts {
             return new Judged(Verdict.REFUSED, LineView.UNCOVERED);
         } else if (doubled.contains(word.id)) {
             return new Judged(Verdict.OVERRIDDEN, DOUBLED);
-        } else if (isUndated(word) && line.firm().filter(Word::isUntimed).isPresent()) {
-            return new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED);
         }
-        return new Judged(Verdict.DONE, Optional.empty());
+        return lacksDate(line, word)
+                ? new Judged(Verdict.UNCONFIRMED, LineView.UNTIMED)
+                : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
+    }
+
+    private boolean lacksDate(LineView line, Word word) {
+        return isUndated(word) && line.firm().filter(Word::isUntimed).isPresent();
     }
 
     /** Whether this request gave it without the time, so that the same request would date it. */

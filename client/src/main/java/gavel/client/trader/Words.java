@@ -56,6 +56,7 @@ final class Words {
     private int completeAt = -1;
     private boolean old;
     private boolean hasRows;
+    private boolean hasHadUntimed;
     private SlotPrefixes slots = SlotPrefixes.NONE;
     private final List<Digest> newSlots = new ArrayList<>();
     private final Set<VerifyingKey> keys = new HashSet<>();
@@ -109,6 +110,10 @@ final class Words {
     /** The latest read of a quorum. */
     Optional<Fact.Read> lastRead() {
         return lastRead;
+    }
+
+    boolean hasHadUntimed() {
+        return hasHadUntimed;
     }
 
     /** When each such read was made. */
@@ -314,6 +319,7 @@ final class Words {
         name(word, sealed.reference());
         if (word.isUntimed()) {
             untimed.add(word);
+            hasHadUntimed = true;
         }
         return word;
     }

@@ -271,7 +271,7 @@ final class PaperAuction {
 
         List<Outcome.Row> send(Way way, Request request, Slip.Kind... allowed) {
             Setting setting = setting(way);
-            return carryOut(way, setting, Planner.plan(setting, request, Consent.of(allowed)));
+            return carryOut(way, setting, Optional.of(request), Planner.plan(setting, request, Consent.of(allowed)));
         }
 
         Planner.Planned plan(Request request, Consent consent) {
@@ -337,6 +337,10 @@ final class PaperAuction {
         }
 
         List<Outcome.Row> carryOut(Way way, Setting setting, Planner.Planned planned) {
+            return carryOut(way, setting, Optional.empty(), planned);
+        }
+
+        List<Outcome.Row> carryOut(Way way, Setting setting, Optional<Request> asked, Planner.Planned planned) {
             if (!planned.isClean()) {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
@@ -366,7 +370,7 @@ final class PaperAuction {
             View after = new View(
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
             Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE || way == Way.NEVER_READ);
-            Verdicts verdicts = new Verdicts(planned, words, after, doubt, Optional.empty());
+            Verdicts verdicts = new Verdicts(asked, planned, words, after, doubt, Optional.empty());
             alerts = verdicts.alerts();
             return verdicts.rows();
         }

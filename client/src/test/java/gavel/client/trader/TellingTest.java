@@ -33,7 +33,8 @@ class TellingTest {
         sent.forEach(word -> known.apply(new Fact.TurnedAway(word.slot, Reason.CANCELLED)));
         View after = new View(
                 setting.view().auction(), List.of(known), setting.view().key(), main.keys);
-        Verdicts told = new Verdicts(planned, sent, after, Optional.of("no quorum"), Optional.empty());
+        Verdicts told =
+                new Verdicts(Optional.empty(), planned, sent, after, Optional.of("no quorum"), Optional.empty());
         assertThat(verdicts(told.rows())).singleElement().isIn(Verdict.WAITING, Verdict.UNCONFIRMED);
         assertThat(after.bids()).extracting(OwnBid::state).containsExactly(OwnBid.State.UNCONFIRMED);
     }
@@ -86,5 +87,56 @@ class TellingTest {
         main.resend();
         assertThat(auction.standing()).isEmpty();
         assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give it again");
+    }
+
+    @Test
+    void aChangeThatLosesAfterItsClockWasSetStaysInTheList() {
+        main.send(place(wish("north", 100, "a")));
+        other.send(replace("a", 190));
+        assertLosesWithAWarning(replace("a", 50));
+    }
+
+    @Test
+    void soDoesAWithdrawalOfALotWhoseBidIsOnAFurtherLine() {
+        main.list();
+        other.send(place(wish("north", 190, "").onLine("2")));
+        assertLosesWithAWarning(withdraw("north"));
+    }
+
+    /** The clock is wrong only while the request is given, so no read can tell when that was. */
+    private void assertLosesWithAWarning(Request request) {
+        main.aheadNs = Duration.ofMinutes(1).toNanos();
+        main.send(Way.OUTAGE, request);
+        main.aheadNs = 0;
+        main.resend();
+        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
+        assertThat(new Unordered(main.setting(Way.CONFIRMED).view()).warnings()).hasSize(1);
+        assertThat(verdicts(main.send(request))).containsExactly(Verdict.DONE);
+        assertThat(auction.standing()).doesNotContain("north 190");
+        assertThat(new Unordered(main.setting(Way.CONFIRMED).view()).warnings()).isEmpty();
+    }
+
+    @Test
+    void aWithdrawalIsNotDoneWhileItsNameStillFindsABid() {
+        main.send(place("north", 100));
+        Setting setting = main.setting(Way.CONFIRMED);
+        Planner.Planned planned = Planner.plan(setting, withdraw("north"), Consent.NONE);
+        other.send(place(wish("north", 190, "").onLine("2")));
+        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, Optional.of(withdraw("north")), planned)))
+                .containsExactly(Verdict.OVERRIDDEN);
+    }
+
+    @Test
+    void placingAgainWithNoReadTellsOfABidThatStillWaits() {
+        other.send(Way.HELD, place("north", 100));
+        auction.postpone();
+        main.list();
+        auction.arrive();
+        Setting setting = main.setting(Way.UNREAD);
+        Planner.Planned planned = Planner.plan(setting, PaperAuction.again(), Consent.NONE);
+        assertThat(main.carryOut(
+                        Way.CONFIRMED, main.setting(Way.CONFIRMED), Optional.of(PaperAuction.again()), planned))
+                .isEmpty();
+        assertThat(main.alerts).singleElement().asString().contains("still waits");
     }
 }
