@@ -85,7 +85,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [A clean slate](clean-slate.md) | a postponement that changes a key or drops a lot voids its bids |
 | [Sweeps and conditional changes](sweeps.md) | an entry says what it means to override, so its sender need not have read it |
 | [Whole books](whole-books.md) | a book restates every row, and only its own call commits it |
-| [One check at the end](end-check.md) | an untried design for saying that an instruction is done |
+| [One check at the end](end-check.md) | the one rule by which an instruction is done |
 | [Python over the desk](python-over-the-desk.md) | a small package, with the sealing left to the Java process |
 | [A trader's histories](histories.md) | transcripts that are played from three kinds of folder, and a name for each slip |
 | [Unread columns](unread-columns.md) | a column that is not read must be marked, and no title is guessed at |

@@ -60,4 +60,14 @@ class FalseAnswersTest {
                 main> again
                 """);
     }
+
+    @Test
+    void aRepeatThatFinishesAWithdrawalDoesNotSayThatNothingWasSent() {
+        check("""
+                other> list
+                main> place north 50
+                other unread> withdraw north
+                other> place north 50
+                """);
+    }
 }

@@ -121,7 +121,11 @@ public final class BidCommand {
                                     .map(why -> " It was cancelled (" + why
                                             + "), so none counts and every deposit is free.")
                                     .orElse(""));
-            bids.stream().flatMap(bid -> bid.remark().stream()).distinct().filter(remark -> !statement.caveats().alerts().contains(remark)).forEach(this::remark);
+            bids.stream()
+                    .flatMap(bid -> bid.remark().stream())
+                    .distinct()
+                    .filter(remark -> !statement.caveats().alerts().contains(remark))
+                    .forEach(this::remark);
             if (!statement.waiting().isEmpty() && !auction.hasEnded()) {
                 note("A bid that is waiting counts only once you give 'gavel bid again --auction %s'."
                         .formatted(auction.name()));

@@ -46,8 +46,9 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
         /** Whether it is not as the request asked. */
         @JsonIgnore
         public boolean isAmiss() {
-            boolean isExcepted = step.action() == Plan.Action.LEAVE_OUT && step.whyLeftOut().isEmpty();
-return verdict != Verdict.DONE && !isExcepted;
+            boolean isExcepted =
+                    step.action() == Plan.Action.LEAVE_OUT && step.whyLeftOut().isEmpty();
+            return verdict != Verdict.DONE && !isExcepted;
         }
     }
 

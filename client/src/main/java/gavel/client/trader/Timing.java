@@ -35,7 +35,7 @@ final class Timing {
     private final boolean dated;
     private final Supplier<Stream<TimeBounds>> reads;
     private final List<TimeBounds> since;
-    private final Map<Moment, Optional<TimeBounds>> readsBefore = new ConcurrentHashMap<>();
+    private final Map<Origin, Optional<TimeBounds>> readsBefore = new ConcurrentHashMap<>();
     private final Map<Word, Origin> books = new ConcurrentHashMap<>();
 
     /** The request began no earlier. With no reading since, that takes the stopwatch on trust. */
@@ -61,11 +61,10 @@ final class Timing {
         long sleptNs = Math.max(0, given.uncounted(now).toNanos());
         long latestNs;
         if (since.isEmpty()) {
-            List<TimeBounds> known =
-                    Stream.concat(readings.stream(), reads.get()).toList();
-            Optional<TimeBounds> running = known.stream()
-                    .filter(it -> it.at().runsTo(given) || given.runsTo(it.at()))
-                    .max(Comparator.comparingLong(TimeBounds::leastNs));
+            List<TimeBounds> known = Stream.concat(readings.stream(), latest(reads.get()).stream())
+                    .toList();
+            Optional<TimeBounds> running =
+                    latest(known.stream().filter(it -> it.at().runsTo(given) || given.runsTo(it.at())));
             long passedNs = known.stream().mapToLong(TimeBounds::leastNs).max().orElse(0);
             this.timed = running.isPresent();
             this.dated = false;
@@ -150,7 +149,7 @@ final class Timing {
         }
         return since.stream()
                 .min(Comparator.comparing(TimeBounds::width))
-                .flatMap(it -> Hindsight.of(origin, readBefore(origin.given()), it));
+                .flatMap(it -> Hindsight.of(origin, readsBefore.computeIfAbsent(origin, this::readBefore), it));
     }
 
     /** A folder keeps no origin for a commit, but does for its members. */
@@ -161,14 +160,17 @@ final class Timing {
                 .origin();
     }
 
-    /** The latest by the stopwatch, which may be one from before a restart. */
-    private Optional<TimeBounds> readBefore(Moment word) {
-        return readsBefore.computeIfAbsent(
-                word,
-                _ -> reads.get()
-                        .filter(it -> !it.at().until(word).isNegative())
-                        .max(Comparator.comparing((TimeBounds it) -> it.at().runsTo(word))
-                                .thenComparingLong(TimeBounds::leastNs)));
+    /** The one that gave the word its estimate. Without that, the latest by the stopwatch, which may be another start's. */
+    private Optional<TimeBounds> readBefore(Origin word) {
+        boolean hasEstimate = word.unread().orElseThrow().hasEstimate();
+        return latest(reads.get()
+                .filter(it -> hasEstimate
+                        ? it.at().runsTo(word.given())
+                        : it.at().until(word.given()).isPositive()));
+    }
+
+    private static Optional<TimeBounds> latest(Stream<TimeBounds> readings) {
+        return readings.max(Comparator.comparingLong(TimeBounds::leastNs));
     }
 
     private long leastNs(TimeBounds reading) {
