@@ -44,6 +44,9 @@ abstract class Sending extends TraderAction {
     /** The terms of the auction that the request went to. */
     private @Nullable Listing listing;
 
+    /** Whether the folder had earlier instructions to send, which may have gone with the request. */
+    boolean hadUnfinished;
+
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
         Sent(Outcome outcome) {
@@ -78,6 +81,7 @@ abstract class Sending extends TraderAction {
         Request request = read == null ? request(trader) : read;
         read = request;
         Bids bids = Futures.join(found);
+        hadUnfinished = bids.hasUnfinished();
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
             outcome = bids.send(request, consent(), bar);
