@@ -95,6 +95,11 @@ final class HeapBudget {
                 return sumOverOthers(run -> run.isSettled() ? 0 : run.lanes().unshared(owner));
             }
 
+            @Override
+            public boolean isFiledElsewhere() {
+                return sumOverOthers(run -> run.isSettled() || run.lanes().isFiled() ? 0 : 1) == 0;
+            }
+
             private int sumOverOthers(ToIntFunction<AuctionRun> each) {
                 int sum = 0;
                 for (AuctionRun run : runs) {

@@ -65,6 +65,9 @@ public final class Admission {
 
     private final Allotment allotment;
     private final Inheritance inheritance;
+    /** Just after a start, every account would seem to have its whole allowance, funds and room. */
+    private final BooleanSupplier knowsAccounts;
+
     private final BooleanSupplier open;
     private final Ticker ticker;
     private final EntryQueue queue;
@@ -87,6 +90,7 @@ public final class Admission {
             Allotment allotment,
             Abreast abreast,
             Inheritance inheritance,
+            BooleanSupplier knowsAccounts,
             BooleanSupplier open,
             Ticker ticker) {
         this.self = self;
@@ -100,6 +104,7 @@ public final class Admission {
 
         this.allotment = allotment;
         this.inheritance = inheritance;
+        this.knowsAccounts = knowsAccounts;
         this.open = open;
         this.ticker = ticker;
         this.abreast = abreast;
@@ -135,7 +140,7 @@ public final class Admission {
     private void take(Entries entries, Sender sender, ClientRequest request, boolean hadTheirTurn) {
         boolean swamped = queue.isSwamped() && self.host().monotonicNs() - unswampedNs > Timer.RECEIPT_WAIT.ns();
         Optional<Obstacle> obstacle = obstacle();
-        boolean knowsAccounts = knowsAccounts();
+        boolean canJudge = knowsAccounts.getAsBoolean();
         long arrivedNs = self.host().monotonicNs() - sender.waitedNs();
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
@@ -148,7 +153,7 @@ public final class Admission {
                         .filter(reason -> reason.isFinal() || open.getAsBoolean())
                         .flatMap(Obstacle::of)
                         .or(() -> obstacle)
-                        .or(() -> knowsAccounts || entry.isWithdrawal(0) || entry.isCommit(0)
+                        .or(() -> canJudge || entry.isWithdrawal(0) || entry.isCommit(0)
                                 ? Optional.empty()
                                 : Obstacle.of(Reason.NOT_READY))
                         .or(() -> swamped && !entry.isWithdrawal(0)
@@ -163,11 +168,6 @@ public final class Admission {
             }
         }
         advance();
-    }
-
-    /** Just after a start, every account would seem to have its whole allowance, funds and room. */
-    private boolean knowsAccounts() {
-        return inheritance.isFiledIn(lookups.filed());
     }
 
     private Suspects.Source sourceOf(long connection, Entries entry) {
@@ -249,7 +249,7 @@ public final class Admission {
             }
         });
         passOnWhatIsLeftBehind();
-        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped() || !knowsAccounts());
+        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped() || !knowsAccounts.getAsBoolean());
         return proposal.map(Proposer.Proposal::batch);
     }
 

@@ -96,6 +96,7 @@ public final class Lanes {
     private final StalledBatches stalled;
     private final Lookups lookups;
     private final Abreast abreast;
+    private final SharedHeap heap;
     private @Nullable OwnLane owner;
     private boolean ended;
     private int rounds;
@@ -120,6 +121,7 @@ public final class Lanes {
         this.self = self;
         this.auction = auction;
         this.open = open;
+        this.heap = heap;
         this.onCertified = onCertified;
         this.replica = new Replica(self, auction.get().id(), heap);
         this.allowances = new Allowances(self);
@@ -175,6 +177,11 @@ public final class Lanes {
 
     public Inheritance inheritance() {
         return inheritance;
+    }
+
+    /** Whether the book knows what each account had before this start, with what it sent while this process was down. */
+    public boolean isFiled() {
+        return inheritance.isFiledIn(checker);
     }
 
     /** What the close needs to know of the lanes. */
@@ -244,6 +251,7 @@ public final class Lanes {
                             allotment,
                             abreast,
                             inheritance,
+                            () -> isFiled() && heap.isFiledElsewhere(),
                             open,
                             ticks.ticker()));
             ticks.proposeIn(owner);

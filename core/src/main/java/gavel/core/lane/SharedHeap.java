@@ -15,6 +15,11 @@ public interface SharedHeap {
         return 0;
     }
 
+    /** Whether the other auctions have counted the deposits and the room that their entries took before this start. */
+    default boolean isFiledElsewhere() {
+        return true;
+    }
+
     /** Whether even certified batches must be done without, since there is no memory for them. */
     boolean isExhausted();
 

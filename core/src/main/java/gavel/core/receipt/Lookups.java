@@ -60,11 +60,6 @@ public final class Lookups {
         this.firm = firm;
     }
 
-    /** The batches whose entries it can find. */
-    public FirmLanes filed() {
-        return firm;
-    }
-
     public void ask(List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
         Optional<Consumer<Answers>> holding =
                 wait.isPositive() ? hold(slots.size(), HELD_IN_ALL, sender, reply) : Optional.empty();

@@ -128,12 +128,12 @@ public final class Inheritance {
                 .allMatch(lane -> lane.held() >= Math.min(owed.getOrDefault(lane.id(), 0), lane.goal()));
     }
 
-    /** Whether the firm ones among them have been filed, so that the book knows what each account had before this start. */
+    /** Whether they are held, so that their records are known, and the firm ones among them have been filed. */
     public boolean isFiledIn(FirmLanes filed) {
         isFiled = isFiled
-                || replica.lanes().stream()
+                || (isRefilled() && replica.lanes().stream()
                         .allMatch(lane -> filed.firm(lane.id()).size()
-                                >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight()));
+                                >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight())));
         return isFiled;
     }
 

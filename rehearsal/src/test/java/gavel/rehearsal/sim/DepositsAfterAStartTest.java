@@ -11,9 +11,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has put all its funds down in one auction, and bids in another at a validator that has just started. */
 class DepositsAfterAStartTest extends OnFourMachines {
+    private final Sealer next = list("next", 90);
+
     @BeforeEach
     void spendTheFundsWhileItIsDown() {
-        Sealer next = list("next", 90);
         machines.getLast().crash();
         run(2 * SECOND);
         assertThat(send(1, next, bid(next, anna, FUNDS))).isEqualTo("receipt");
@@ -26,12 +27,18 @@ class DepositsAfterAStartTest extends OnFourMachines {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a start, a bid does not wait until the deposits in other auctions are counted",
-            withExceptions = AssertionError.class)
     void itDoesNotTakeTheBidBefore() {
         withhold(LaneMessage.Batches.class);
         assertThat(startAndBid()).isIn("not_ready", "busy");
+    }
+
+    @Test
+    void norInTheAuctionWhoseBatchesItHasYetToFetch() {
+        withhold(LaneMessage.Batches.class);
+        machines.getLast().start();
+        run(3 * SECOND);
+
+        assertThat(send(LAST, next, bid(next, anna, 1))).isIn("not_ready", "busy");
     }
 
     private String startAndBid() {
