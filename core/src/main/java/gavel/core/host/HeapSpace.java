@@ -1,5 +1,8 @@
 package gavel.core.host;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.lang.ref.WeakReference;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.BatchBody;
@@ -46,12 +49,17 @@ public final class HeapSpace {
     /** The same for the tables alone. The rest is for the tally, the clients and the collector. */
     private static final int PERCENT_FOR_ROWS = 65;
 
-    /** Rows move only as their own table grows, so the tables may go on growing. The caches then shrink. */
+    /** At first rows move only as their own table grows, so the tables may go on growing. The caches then shrink. */
     private static final int PERCENT_WITH_CACHES = 68;
 
     private static final int CACHES_SHRINK_BY = 4;
 
     private static final int PERCENT_FOR_CELLS = 75;
+
+    /** Past this the rows of idle tables move too, so many pages at a time. That takes a few milliseconds. */
+    private static final int PERCENT_FOR_IDLE_ROWS = 75;
+
+    private static final int IDLE_PAGES_AT_ONCE = 64;
 
     /** Past this no bid is taken. Batches' headers and combinations never leave the heap. */
     private static final int PERCENT_AT_MOST = 90;
@@ -72,6 +80,12 @@ public final class HeapSpace {
     /** What one auction's tables take. They may go on counting here after it has been forgotten, to no effect. */
     private final class Tables implements PagedRows.Overflow {
         final AtomicLong bytes = new AtomicLong();
+        final Queue<WeakReference<PagedRows>> all = new ConcurrentLinkedQueue<>();
+
+        @Override
+        public void track(PagedRows rows) {
+            all.add(new WeakReference<>(rows));
+        }
 
         @Override
         public void count(long more) {
@@ -147,6 +161,9 @@ public final class HeapSpace {
         sharedBytes = (long) BYTES_PER_ACCOUNT * accounts + (long) BYTES_PER_LOT * lots + otherBytes;
         isCrowded = host.oldHeapBytes() > host.heapBytes() / 100 * PERCENT_CROWDED;
         trim();
+        if (isPast(PERCENT_FOR_IDLE_ROWS)) {
+            moveIdleRows();
+        }
         if (syncedWrites < writes && entries > mostEntries() / 2) {
             // Tables can grow by a heap's worth in the time of one slow sync, and these must then leave at once.
             leaveAfterSync(List.of());
@@ -220,6 +237,16 @@ public final class HeapSpace {
 
     private long part(int percent) {
         return (host.heapBytes() - workingBytes(host.heapBytes())) / 100 * percent;
+    }
+
+    private void moveIdleRows() {
+        int left = IDLE_PAGES_AT_ONCE;
+        for (Tables tables : byAuction.values()) {
+            for (WeakReference<PagedRows> table : tables.all) {
+                PagedRows rows = table.get();
+                left -= rows == null ? 0 : rows.moveOut(left);
+            }
+        }
     }
 
     private void trim() {
