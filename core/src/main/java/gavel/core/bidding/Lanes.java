@@ -317,7 +317,7 @@ public final class Lanes {
     public void setShared(Map<Integer, Integer> byOwner) {
         replica.setShared(byOwner);
         if (owner != null) {
-            owner.admission().setSwamped(replica.unsharedLeft(self.validator()) < ShardLimits.UNCERTIFIED_PER_OWNER);
+            owner.admission().setSwamped(replica.unsharedLeft(self.validator()) < ShardLimits.unsharedMargin(self));
         }
     }
 

@@ -17,8 +17,8 @@ public final class ShardLimits {
     /** What is left without shares at the close must be opened in so long. */
     private static final int SECONDS_TO_OPEN = 20;
 
-    /** A lane has about so many in flight and unchecked at its fastest, so less would stop bids that need no shares at all. */
-    private static final int LEAST_UNSHARED_PER_OWNER = 16_384;
+    /** Even on a slow machine a lane may have so many in flight, unchecked or in a chunk that is not whole. */
+    private static final int LEAST_UNSHARED_PER_OWNER = 8_192;
 
     /** A lot's name, reserve and result take about as much memory as so many entries. */
     public static final int ENTRIES_PER_LOT = 2;
@@ -133,9 +133,14 @@ public final class ShardLimits {
         return Math.clamp(inAll / self.cluster().size(), LEAST_UNSHARED_PER_OWNER, ENTRIES_PER_SHARD);
     }
 
-    /** Past so many, any owner's entries get no vote. The margin is for those that an honest one had already taken. */
+    /** Past so many, any owner's entries get no vote. */
     public static int unsharedPerOwner(Self self) {
-        return openableInTimePerOwner(self) + UNCERTIFIED_PER_OWNER;
+        return openableInTimePerOwner(self) + unsharedMargin(self);
+    }
+
+    /** For the entries that an honest owner had already taken when it stopped. Slower machines take fewer meanwhile. */
+    public static int unsharedMargin(Self self) {
+        return Math.min(UNCERTIFIED_PER_OWNER, openableInTimePerOwner(self));
     }
 
     public static int entriesPerOwner(Self self) {

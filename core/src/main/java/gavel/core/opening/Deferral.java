@@ -68,7 +68,8 @@ final class Deferral {
 
     /** The oldest chunks, for as long as too many heads are waiting: in all, or for one owner, whose lanes they would stop. */
     List<ChunkState> takeExcess(Heads heads) {
-        if (addedSinceCount <= self.host().threshold(Threshold.DEFERRED_HEADS) / 32) {
+        int mostOfAnOwner = ShardLimits.openableInTimePerOwner(self) / 2;
+        if (addedSinceCount <= Math.min(self.host().threshold(Threshold.DEFERRED_HEADS) / 32, mostOfAnOwner / 2)) {
             return List.of();
         }
         addedSinceCount = 0;
@@ -80,7 +81,7 @@ final class Deferral {
             inAll += count;
             int ofOwner = byOwner.merge(state.id.lane().map(LaneId::owner).orElse(0), count, Integer::sum);
             if (inAll > self.host().threshold(Threshold.DEFERRED_HEADS)
-                    || ofOwner > ShardLimits.openableInTimePerOwner(self) / 2) {
+                    || ofOwner > mostOfAnOwner) {
                 due.add(state);
             }
         }

@@ -58,17 +58,11 @@ class SwampedOpeningTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "voters allow each liar the margin that an honest owner needs, however slow the machines are",
-            withExceptions = AssertionError.class)
     void anOverloadWithSixLiarsLeavesNoMoreThanOneCoreOpensInTime() {
         assertThat(secondsOfSharesLeft(1, 6)).isLessThan(SECONDS_FOR_SHARES);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an owner may always leave 16,384 entries unshared, however slow the machines are",
-            withExceptions = AssertionError.class)
     void anOverloadWithNoLiarLeavesNoMoreThanACoreOfHalfTheSpeedOpensInTime() {
         assertThat(secondsOfSharesLeft(0.5, 0)).isLessThan(SECONDS_FOR_SHARES);
     }
