@@ -62,10 +62,11 @@ final class HttpErrands implements Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
         Link link = links.to(validator);
+        String address = withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000);
         link.submit(
-                Call.post(withinNs == 0 ? url : url + "&withinMs=" + Math.ceilDiv(withinNs, 1_000_000), entries)
+                Call.post(keep == 0 ? address : address + "&keep=" + keep, entries)
                         .answeredIn(mostBytes(entries.length / Entries.SIZE)),
                 listener::onNotice,
                 reply -> read(reply, listener),

@@ -148,6 +148,21 @@ class OutageTest extends OnScriptedCluster {
     }
 
     @Test
+    void oneValidatorIsAskedToKeepEachWaitingBidAndOnlyInTheLastSeconds() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ManualTransport client = withoutQuorum(seed);
+            var _ = client.send(entry());
+            client.runMs(CLOSE_MS - 7_000);
+            assertThat(client.requests).allMatch(request -> request.keep() == 0);
+
+            client.runMs(5_000);
+            var _ = client.send(entry());
+            client.runMs(2_000);
+            assertThat(client.requests.stream().mapToInt(Request::keep).sum()).as("seed %d", seed).isEqualTo(2);
+        }
+    }
+
+    @Test
     void aClientWhoseValidatorsAreAllFullDialsAnotherAtOnce() {
         for (int seed = 0; seed < SEEDS; seed++) {
             ManualTransport client = new ManualTransport(servers.cluster, LIARS - 1, seed);

@@ -13,6 +13,9 @@ final class Attempt implements Errands.Listener {
     /** Whether the validator is to take the entries only if it is quick. */
     final boolean choosy;
 
+    /** Whether the validator is to keep the entries through an outage. One is enough. */
+    final boolean asksToBeKept;
+
     int notices;
     boolean replied;
     long repliedNs;
@@ -28,6 +31,7 @@ final class Attempt implements Errands.Listener {
         this.asked = asked;
         this.wave = wave;
         this.choosy = choosy;
+        this.asksToBeKept = delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS && !delivery.attempts.isKept;
         this.sentNs = routes.transport().monotonicNs();
         this.wasOpen = route.isOpen();
     }

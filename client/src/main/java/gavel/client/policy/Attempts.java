@@ -14,6 +14,9 @@ final class Attempts {
     ValidatorSet busy = ValidatorSet.NONE;
     ValidatorSet refusers = ValidatorSet.NONE;
 
+    /** Whether a validator has turned the entries away and kept their places. */
+    boolean isKept;
+
     boolean any(Predicate<Attempt> condition) {
         return flying.stream().anyMatch(condition);
     }

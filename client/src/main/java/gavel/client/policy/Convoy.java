@@ -8,12 +8,12 @@ import java.util.List;
 
 /** One request that carries the entries of several deliveries, the oldest first. Each hears only of its own. */
 final class Convoy implements Errands.Listener {
-    private record Part(long turn, List<Parcel> parcels, Errands.Listener listener) {}
+    private record Part(long turn, List<Parcel> parcels, Attempt listener) {}
 
     private final List<Part> parts = new ArrayList<>(1);
     private int entries;
 
-    void add(long turn, List<Parcel> parcels, Errands.Listener listener) {
+    void add(long turn, List<Parcel> parcels, Attempt listener) {
         parts.add(new Part(turn, parcels, listener));
         entries += parcels.size();
     }
@@ -25,8 +25,12 @@ final class Convoy implements Errands.Listener {
     void submit(Errands errands, int validator, long withinNs) {
         parts.sort(Comparator.comparingLong(Part::turn));
         List<Parcel> parcels = new ArrayList<>(entries);
-        parts.forEach(part -> parcels.addAll(part.parcels()));
-        errands.submit(validator, Parcel.bytes(parcels), withinNs, this);
+        int keep = 0;
+        for (Part part : parts) {
+            parcels.addAll(part.parcels());
+            keep += keep > 0 || part.listener().asksToBeKept ? part.parcels().size() : 0;
+        }
+        errands.submit(validator, Parcel.bytes(parcels), withinNs, keep, this);
     }
 
     @Override

@@ -235,6 +235,7 @@ public final class Delivery {
         long nowNs = transport.monotonicNs();
         Parcels.Findings found =
                 parcels.hear(route.validator, attempt.asked, answers, nowNs - startNs < LISTING_LAG_NS);
+        attempts.isKept |= attempt.asksToBeKept && found.pending;
         if (found.refused) {
             attempts.refusers = attempts.refusers.with(route.validator);
         }

@@ -35,8 +35,9 @@ public interface Errands {
      * Sends on a connection that is open, or as soon as one that is being dialled is.
      *
      * @param withinNs unless it is 0, a validator whose receipts now take longer says at once that it is busy
+     * @param keep how many of the last entries the validator is to keep if it must turn them away in an outage
      */
-    void submit(int validator, byte[] entries, long withinNs, Listener listener);
+    void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener);
 
     /** Says whether all are valid. */
     void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then);

@@ -11,6 +11,9 @@ final class Outage {
     /** Bids are back this soon after an outage of any length. */
     private static final long LONGEST_GAP_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A bid whose next try may come too late has a validator keep its place. Twice the longest wait leaves time for that. */
+    static final long KEPT_IN_THE_LAST_NS = 3 * LONGEST_GAP_NS;
+
     private long lastedNs;
     private long seenNs;
 

@@ -72,6 +72,7 @@ public final class Admission {
     private final Ticker ticker;
     private final EntryQueue queue;
     private final Abreast abreast;
+    private final KeptPlaces kept;
 
     /** The requests of the last moment, in case they must be told that they are still in the queue. */
     private final Queue<ClientRequest> recent = new ArrayDeque<>();
@@ -108,6 +109,7 @@ public final class Admission {
         this.open = open;
         this.ticker = ticker;
         this.abreast = abreast;
+        this.kept = new KeptPlaces(self.host());
         this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), abreast, this::advance);
     }
 
@@ -128,6 +130,7 @@ public final class Admission {
 
     public void submit(Entries entries, Sender sender, ClientRequest request) {
         recent.add(request);
+        releaseThoseKept();
         take(entries, sender, request, false);
     }
 
@@ -182,6 +185,7 @@ public final class Admission {
 
     /** Refuses what waits if it cannot go on, and otherwise sees that it does. */
     public void advance() {
+        releaseThoseKept();
         if (!queue.isEmpty()) {
             // A quorum that is lost may be back in a moment, and then those that wait still have their places.
             obstacle()
@@ -198,6 +202,18 @@ public final class Admission {
         }
         self.strain().reportQueue(queue.waitedNs());
         noticeThoseQueued();
+    }
+
+    private void releaseThoseKept() {
+        if (!kept.isEmpty() && !open.getAsBoolean()) {
+            kept.release(_ -> {});
+        } else if (!kept.isEmpty() && obstacle().isEmpty() && knowsAccounts.getAsBoolean()) {
+            kept.release(arrival -> {
+                if (replica.leaves().find(arrival.leaf()).isEmpty()) {
+                    queue.add(arrival, false);
+                }
+            });
+        }
     }
 
     private void noticeThoseQueued() {
@@ -355,7 +371,15 @@ public final class Admission {
         if (obstacle.cause() != null) {
             self.host().meter().busy(obstacle.cause(), 1);
         }
-        turnAway(arrival, obstacle.reason());
+        boolean isKept = (obstacle.reason() == Reason.NO_QUORUM || obstacle.reason() == Reason.NOT_READY)
+                && open.getAsBoolean()
+                && kept.keep(arrival);
+        if (isKept && obstacle.reason() == Reason.NOT_READY) {
+            // Unlike no_quorum, that would tell the client that the entry was not taken.
+            arrival.seat().pending();
+        } else {
+            turnAway(arrival, obstacle.reason());
+        }
     }
 
     /** Only the cut can say that an entry is too late, since another lane may have a copy. */

@@ -62,8 +62,7 @@ final class EntryQueue {
     void add(Arrival arrival, boolean hadItsTurn) {
         int capacity = host.threshold(Threshold.WAITING);
         tickedNs = isEmpty() ? host.monotonicNs() : tickedNs;
-        if (toCheck() >= 2 * capacity
-                || (toCheck() >= capacity && !unchecked.isBelowItsPart(arrival.source(), capacity))) {
+        if (!unchecked.hasRoomFor(arrival.source(), toCheck(), capacity)) {
             host.mark(Mark.FILLED_A_QUEUE);
             refuse(arrival, Busy.CHECK_QUEUE);
         } else if (swamped && arrival.entry().isWithdrawal(0)) {

@@ -88,9 +88,10 @@ final class OldestFirst {
         return inOrder.size() + aside.size();
     }
 
-    /** Whether this sender has less waiting than its equal part of {@code capacity}. */
-    boolean isBelowItsPart(Suspects.Source source, int capacity) {
-        return (long) bySource.getOrDefault(source, 0) * bySource.size() < capacity;
+    /** Past {@code capacity}, and up to twice that, there is room only for a sender with less than its equal part of it. */
+    boolean hasRoomFor(Suspects.Source source, int waiting, int capacity) {
+        return waiting < capacity
+                || (waiting < 2 * capacity && (long) bySource.getOrDefault(source, 0) * bySource.size() < capacity);
     }
 
     private boolean hasHeadBy(long untilNs) {

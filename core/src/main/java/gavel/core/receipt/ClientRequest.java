@@ -30,6 +30,10 @@ public final class ClientRequest {
             request.answer(index, refusal(reason));
         }
 
+        public boolean asksToBeKept() {
+            return index >= request.answers.size() - request.keep;
+        }
+
         public void pending() {
             request.answer(index, PENDING);
         }
@@ -42,6 +46,7 @@ public final class ClientRequest {
     private int unanswered;
     private Runnable notice = () -> {};
     private int notices;
+    private int keep;
     private long arrivedNs;
     private long heldSinceNs;
     private boolean hasEntries;
@@ -64,6 +69,7 @@ public final class ClientRequest {
         heldSinceNs = nowNs;
         hasEntries = true;
         notice = sender.notice();
+        keep = sender.keep();
         return this;
     }
 

@@ -251,8 +251,12 @@ public final class Bench {
 
     /** A client sends these, and no time passes. */
     public Reply send(long connection, Entries entries) {
+        return send(connection, entries, 0);
+    }
+
+    public Reply send(long connection, Entries entries, int keep) {
         Reply reply = new Reply();
-        lanes.submit(entries, new Sender(connection, true, () -> reply.notices++, 0), reply.answers::add);
+        lanes.submit(entries, new Sender(connection, true, () -> reply.notices++, 0, keep), reply.answers::add);
         return reply;
     }
 

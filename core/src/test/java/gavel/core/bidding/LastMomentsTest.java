@@ -65,30 +65,23 @@ class LastMomentsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a validator without a quorum turns a bid away, and keeps no place for it",
-            withExceptions = AssertionError.class)
     void aBidThatMetAnOutageGoesAheadOfAnotherClientsLaterOne() {
         bench.inEarshot = List.of();
         bench.run(4_000);
         Entries old = bid(1);
-        bench.send(2, old);
+        assertThat(bench.send(2, old, 1).words()).containsExactly("no_quorum");
         bench.inEarshot = Bench.PEERS;
 
         assertKeptItsPlace(bench, old);
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a process that starts turns bids away until it has filed its stored ones, and keeps no place for them",
-            withExceptions = AssertionError.class)
     void aBidThatMetARestartGoesAheadOfAnotherClientsLaterOne() {
         bench.send(1, bid(3));
         bench.runWithPeers(500);
         Bench again = bench.restarted();
         Entries old = bid(1);
-        again.send(2, old);
+        assertThat(again.send(2, Batches.all(bid(4), old), 1).words()).containsExactly("not_ready", "pending");
 
         assertKeptItsPlace(again, old);
     }

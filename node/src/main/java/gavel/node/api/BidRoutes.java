@@ -54,6 +54,7 @@ final class BidRoutes {
     void submit(Request request) {
         Digest auction = request.auction();
         Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
+        int keep = request.number("keep", Limits.ENTRIES).orElse(0);
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
             long arrivedNs = System.nanoTime();
@@ -73,7 +74,7 @@ final class BidRoutes {
                     request.caller(),
                     entries.count(),
                     () -> backend.validator()
-                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow), reply))) {
+                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow, keep), reply))) {
                 for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
                     request.incoming().notice();
                 }
@@ -90,7 +91,7 @@ final class BidRoutes {
         slots(request, slots -> {
             requireAny(slots.size());
             Runnable ask =
-                    () -> backend.validator().receipts(auction, slots, wait, sender(request, 0, false), request::reply);
+                    () -> backend.validator().receipts(auction, slots, wait, sender(request, 0, false, 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -112,13 +113,13 @@ final class BidRoutes {
         return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
-    private static Sender sender(Request request, long waitedNs, boolean hasAllNotices) {
+    private static Sender sender(Request request, long waitedNs, boolean hasAllNotices, int keep) {
         Incoming incoming = request.incoming();
         return new Sender(
                 request.caller().id(),
                 !request.caller().isUnknown(),
                 hasAllNotices ? () -> {} : () -> incoming.execute(incoming::notice),
-                waitedNs);
+                waitedNs, keep);
     }
 
     private void answer(Request request, Entries entries, Answers answers, long arrivedNs) {

@@ -229,7 +229,7 @@ final class SimulatedClient implements Transport, Errands {
     }
 
     @Override
-    public void submit(int validator, byte[] entries, long withinNs, Listener listener) {
+    public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
         Connection connection = to(validator);
         AtomicBoolean answered = new AtomicBoolean();
         Runnable notice = () -> connection.tell(() -> {
@@ -243,7 +243,7 @@ final class SimulatedClient implements Transport, Errands {
                         connection.door,
                         new Entries(entries),
                         withinNs,
-                        new Sender(connectionId, true, notice, 0),
+                        new Sender(connectionId, true, notice, 0, keep),
                         answers -> reply.accept(() -> {
                             answered.set(true);
                             listener.onAnswers(answers);

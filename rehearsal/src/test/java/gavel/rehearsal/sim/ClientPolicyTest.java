@@ -82,6 +82,20 @@ class ClientPolicyTest {
         assertThat(rush.waitMs(0.9, -2_000, END_MS)).isLessThan(130);
     }
 
+    /** Over a thousand have waited, and their clients have no time for another try. */
+    @Test
+    void nearlyAllBidsThatWaitedCountIfTheQuorumReturnsInTheLastMoments() {
+        Rush rush = new Rush(1);
+        rush.at(-2_150, () -> {
+            var partition = rush.network.obstruct(
+                    (from, to, _) -> (from.peer().validator() <= 10) != (to.peer().validator() <= 10), true);
+            rush.at(-150, partition::remove);
+        });
+        rush.run(-4_000);
+
+        assertThat(rush.missed()).isLessThan(30);
+    }
+
     /** The refusers alone answer at once, so they look like the best validators when the outage ends. */
     @ParameterizedTest
     @ValueSource(longs = {1, 5})

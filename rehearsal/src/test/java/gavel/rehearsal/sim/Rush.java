@@ -314,7 +314,7 @@ final class Rush implements SimulatedClient.Front {
             validator.submit(
                     sale.id(),
                     entries,
-                    new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0),
+                    new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0, sender.keep()),
                     reply);
         }
     }
