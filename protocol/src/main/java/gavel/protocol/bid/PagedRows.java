@@ -1,8 +1,8 @@
 package gavel.protocol.bid;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import gavel.wire.Digest;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
@@ -75,7 +75,8 @@ public final class PagedRows {
         int moved = 0;
         for (; moved < most && firstOnHeap < pageCount; moved++) {
             LongBuffer page = pages[firstOnHeap];
-            PAGE.setRelease(pages, firstOnHeap++, overflow.allocate(page.capacity()).put(page));
+            PAGE.setRelease(
+                    pages, firstOnHeap++, overflow.allocate(page.capacity()).put(page));
             if (firstOnHeap == pageCount || pages[firstOnHeap].array() != page.array()) {
                 slabs.free(page.array());
             }
