@@ -25,10 +25,10 @@ public final class Futures {
         return all;
     }
 
-    /** Blocks for the cluster's answer, for half a minute at most. It throws {@link ClusterException} if none comes. */
+    /** Blocks for the cluster's answer, for half a minute or while it is arriving. It throws {@link ClusterException} if none comes. */
     public static <T> T await(CompletableFuture<T> answer) {
         try {
-            return answer.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+            return SlowLine.orTimeout(answer, PATIENCE).join();
         } catch (CompletionException e) {
             throw switch (cause(e)) {
                 case RuntimeException cause -> cause;

@@ -210,6 +210,9 @@ final class Inquiry<T> {
         int arriving = links.awaitHonestReplies(round.flying);
         if (arriving > 0) {
             round.freshNs = System.nanoTime();
+            if (round.overdue > 0) {
+                SlowLine.seen();
+            }
         }
         while (round.flying.size() - round.overdue + arriving < wanted && !round.unasked.isEmpty()) {
             ask(round, round.unasked.removeFirst());

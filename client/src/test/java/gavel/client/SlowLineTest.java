@@ -82,7 +82,7 @@ class SlowLineTest extends OnScriptedCluster {
                 asked.fail(503, "it is still catching up");
             }
         };
-        var listing = listing(network.client());
+        var listing = CompletableFuture.supplyAsync(() -> Futures.await(listing(network.client())), Thread::startVirtualThread);
         var entries = network.client().reader().entries(OPEN, "anna", KEY, List.of(), EVENTUALLY);
         var fromLiars = network.client().reader().listing(Digest.ZERO);
         var fromOneLiar = network.client().reader().status(1, 0);
