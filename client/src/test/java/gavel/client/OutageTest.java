@@ -152,7 +152,7 @@ class OutageTest extends OnScriptedCluster {
         for (int seed = 0; seed < SEEDS; seed++) {
             ManualTransport client = withoutQuorum(seed);
             var _ = client.send(entry());
-            client.runMs(CLOSE_MS - 7_000);
+            client.runMs(CLOSE_MS - 7_000 - client.nowMs());
             assertThat(client.requests).allMatch(request -> request.keep() == 0);
 
             client.runMs(5_000);

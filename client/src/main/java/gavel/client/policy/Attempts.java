@@ -21,6 +21,11 @@ final class Attempts {
         return flying.stream().anyMatch(condition);
     }
 
+    /** Whether one has kept them, or has them now and will if need be. */
+    boolean haveAPlace() {
+        return isKept || (!flying.isEmpty() && any(attempt -> attempt.asksToBeKept && attempt.notices > 0));
+    }
+
     /** How many have said that they have the entries, and have yet to answer. */
     long holders() {
         return flying.stream().filter(attempt -> attempt.notices > 0).count();
