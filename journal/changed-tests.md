@@ -47,3 +47,8 @@ The other tests of the core differ only in names, and in how entries and orders 
 
 `OldReferenceTest` now runs on a whole ledger, through a snapshot and a handover. `LedgerModelTest`'s model let a payout take a later credit, as the ledger did, and no longer does.
 `RollingUpgradeTest` goes from protocol 5 to this build, and no longer from this build to an imagined one. Tests that pin an earlier release's digests give their rosters that release's edition.
+
+## Places that are kept through an outage
+
+The two marked cases of `LastMomentsTest` for an outage and a restart now send their first bid with `keep`, as the client does. They check the same order, and also the answer.
+`IdleTablesTest` keeps hold of its table, and also reads it back. `SlowLineTest` waits for its listing through `Futures.await`, as commands do.

@@ -15,7 +15,7 @@ The brake in the last seconds reads the same figures: the idle time of the proce
 | `full_lanes` | 17.9 |
 | no links, and three times the bids that they can take | 19.7 |
 
-**What is not solved.** Voters allow 32,768 entries more than an honest owner takes. On one-core machines, six liars on top of a full overload could so reach about 30 s, by count. Processes that share
+**What that left.** Voters allowed 32,768 entries more than an honest owner takes. On one-core machines, six liars on top of a full overload could so reach about 30 s, by count. Processes that share
 idle cores each count them as their own.
 
 These are the seconds of shares that the limits let 21 validators leave. They are counted at the rate that a process assumes, and not measured, since the simulator gives a job no cost for its entries.
@@ -29,6 +29,10 @@ The cut, the release and the tally come on top.
 | four cores, AVX-512 | 80,000 | 20.0 | 22.5 |
 
 The first row is over 20 s with no liars because an owner's part is never under 16,384. For the same reason, taking the liars' margins out of everyone's part would bring the second row only to 27.0.
-Both the margin and that floor would have to follow the rate. That was not built: too small a margin stops an honest owner's withdrawals, so it needs overloads on real one-core machines.
+
+**Second fix.** The floor is now 8,192, and the margin is no more than an owner's part. By the same count every row has 20 s with no liar, and at most 25.7 s with six.
+Machines that open 34,400 heads a second or more keep their limits. Chunks that are held back are counted more often under a small limit, or they alone could reach it.
+
+**Cost.** Slow or starved machines make bids wait sooner. Under 8,600 heads a second the floor still gives more than 20 s. It has not run on real one-core machines.
 
 **Tests.** `LivenessTest`, `SwampedOpeningTest`, `SharedCountsTest` and `SpareCoresTest`.

@@ -28,8 +28,23 @@ at a half and at a quarter of that margin. That costs up to two more requests fo
 | the same, 1 s before | 20, 3 | 20, 3 |
 | the same, 600 ms before | 298, 115 | 294, 118 |
 
-**What is left.** In the last two rows the ports are too full to drain in time, and the bids that miss are not the latest. A validator that has no quorum, or has just started,
-turns a bid away and keeps no place for it. Holding the bid would keep its place, but a client must still leave a validator that is cut off alone. That was not tried.
+**A third cause.** In the last two rows the ports are too full to drain in time, and the bids that miss are not the latest. A validator that had no quorum, or had just started,
+turned a bid away and forgot it. Holding the client would not do, since it must leave a validator that is cut off alone. So the validator now answers at once and keeps the entry (`KeptPlaces`).
+
+A waiting bid visits about five validators, and [an earlier attempt](old-bids-overtaken.md) in which all of them held it made things worse. So the client asks for it, with `keep`, until one has it.
+It asks only in the last 6 s. Before that its own next try is in time, and a bid that was given up hours ago should not turn up.
+
+| the simulated rush of 1,908 bids: missed, and passed over | before | kept, with their true ages | kept, as if they arrived at the return |
+| --- | --- | --- | --- |
+| the outage ends 150 ms before the close | 54, 3 | 397, 0 | 9, 3 |
+| a packet costs 20 µs, and it ends 1 s before | 23, 6 | 8, 0 | 1, 0 |
+| the same, 600 ms before | 792, 294 | 781, 3 | 196, 37 |
+| the same with another seed | 288, 102 | 515, 4 | 52, 0 |
+
+The middle column was my first form. Its order is the best, but more bids miss. Most likely the lanes took the old entries for an overload and waited for each other.
+
+**Cost.** A kept entry and its client's next try can land in two lanes. Those rushes stored 2,350 to 2,950 entries, where they had stored 1,910 to 2,060.
+A validator that is still recovering keeps nothing, and nor does one on 4.0.0. The TypeScript client does not wait through an outage, and does not ask.
 
 **Tests.** In `OutageTest`: `oneReceiptBringsBackMoreBidsThanARequestTakesAlong`, `noWaitStepsOverTheLastHalfSecondOfBidding` and `aBidThatWasTurnedAwayIsSentAgainIfTheQuorumReturnsInTheLastMoments`.
-Two in `LastMomentsTest` show what is left, for an outage and for a restart, and are expected to fail.
+For the third cause: `oneValidatorIsAskedToKeepEachWaitingBidAndOnlyInTheLastSeconds`, two in `LastMomentsTest`, and `ClientPolicyTest.nearlyAllBidsThatWaitedCountIfTheQuorumReturnsInTheLastMoments`.

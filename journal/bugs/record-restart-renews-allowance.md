@@ -13,7 +13,10 @@ They are now charged by their kind.
 
 **Cost.** A restarted validator takes bids later, by the time that filing takes, which was measured at [about 14 s for 6 million](../restarts.md). Clients go to the others meanwhile. If all restart in the last seconds, more bids miss the close.
 
-**Not fixed.** A validator does not wait for the other auctions, whose deposits it may still undercount, and the tally then judges the funds. A client that is turned away and tries another validator within a moment
+**Two more gaps.** It did not wait for the other auctions, whose deposits need the same funds. Nor did it wait for batches that it had missed while it was down: until they are fetched, nothing shows that they are firm.
+It now waits for both (`DepositsAfterAStartTest`). So a large auction can keep a restarted validator from the bids of a small one, and one on an empty disk takes no bid until it has the open auctions.
+
+**Not fixed.** A client that is turned away and tries another validator within a moment
 can still [pass an allowance](account-passes-its-limit.md), since that one counts only firm batches.
 
 **Tests.** `ChangesTest.aRestartRenewsNeitherAnAllowanceNorFundsAndHoldsUpNoWithdrawal` and `WayOutTest.soDoWithdrawalsOfEmptyLinesAfterARestart`.

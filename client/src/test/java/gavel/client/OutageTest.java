@@ -158,7 +158,9 @@ class OutageTest extends OnScriptedCluster {
             client.runMs(5_000);
             var _ = client.send(entry());
             client.runMs(2_000);
-            assertThat(client.requests.stream().mapToInt(Request::keep).sum()).as("seed %d", seed).isEqualTo(2);
+            assertThat(client.requests.stream().mapToInt(Request::keep).sum())
+                    .as("seed %d", seed)
+                    .isEqualTo(2);
         }
     }
 

@@ -82,7 +82,8 @@ class SlowLineTest extends OnScriptedCluster {
                 asked.fail(503, "it is still catching up");
             }
         };
-        var listing = CompletableFuture.supplyAsync(() -> Futures.await(listing(network.client())), Thread::startVirtualThread);
+        var listing = CompletableFuture.supplyAsync(
+                () -> Futures.await(listing(network.client())), Thread::startVirtualThread);
         var entries = network.client().reader().entries(OPEN, "anna", KEY, List.of(), EVENTUALLY);
         var fromLiars = network.client().reader().listing(Digest.ZERO);
         var fromOneLiar = network.client().reader().status(1, 0);

@@ -31,7 +31,8 @@ final class Attempt implements Errands.Listener {
         this.asked = asked;
         this.wave = wave;
         this.choosy = choosy;
-        this.asksToBeKept = delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS && !delivery.attempts.haveAPlace();
+        this.asksToBeKept =
+                delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS && !delivery.attempts.haveAPlace();
         this.sentNs = routes.transport().monotonicNs();
         this.wasOpen = route.isOpen();
     }

@@ -22,7 +22,8 @@ final class KeptPlaces {
 
     /** Says whether it has kept the entry. The caller still answers its client. */
     boolean keep(Arrival arrival) {
-        boolean keeps = arrival.seat().asksToBeKept() && kept.hasRoomFor(arrival.source(), kept.size(), host.threshold(Threshold.WAITING));
+        boolean keeps = arrival.seat().asksToBeKept()
+                && kept.hasRoomFor(arrival.source(), kept.size(), host.threshold(Threshold.WAITING));
         if (keeps) {
             kept.add(arrival);
         }

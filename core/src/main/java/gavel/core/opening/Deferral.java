@@ -80,8 +80,7 @@ final class Deferral {
             int count = state.headCount(heads);
             inAll += count;
             int ofOwner = byOwner.merge(state.id.lane().map(LaneId::owner).orElse(0), count, Integer::sum);
-            if (inAll > self.host().threshold(Threshold.DEFERRED_HEADS)
-                    || ofOwner > mostOfAnOwner) {
+            if (inAll > self.host().threshold(Threshold.DEFERRED_HEADS) || ofOwner > mostOfAnOwner) {
                 due.add(state);
             }
         }

@@ -131,9 +131,10 @@ public final class Inheritance {
     /** Whether they are held, so that their records are known, and the firm ones among them have been filed. */
     public boolean isFiledIn(FirmLanes filed) {
         isFiled = isFiled
-                || (isRefilled() && replica.lanes().stream()
-                        .allMatch(lane -> filed.firm(lane.id()).size()
-                                >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight())));
+                || (isRefilled()
+                        && replica.lanes().stream()
+                                .allMatch(lane -> filed.firm(lane.id()).size()
+                                        >= Math.min(owed.getOrDefault(lane.id(), 0), lane.firmHeight())));
         return isFiled;
     }
 

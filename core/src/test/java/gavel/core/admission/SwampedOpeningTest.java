@@ -14,7 +14,6 @@ import gavel.core.lane.ShardLimits;
 import gavel.core.message.Message;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SwampedOpeningTest {
     /** With 512-bit vectors. */

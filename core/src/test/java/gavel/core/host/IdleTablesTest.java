@@ -1,7 +1,5 @@
 package gavel.core.host;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
@@ -9,8 +7,9 @@ import gavel.core.bidding.Batches;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.bid.PagedRows;
 import gavel.wire.Digest;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full heap refuses bids, so it must not be full while the lanes have room. */
 class IdleTablesTest {
@@ -24,8 +23,8 @@ class IdleTablesTest {
         HeapSpace space = new HeapSpace(host);
         int limit = ShardLimits.entriesIn(host.heapBytes);
         PagedRows idle = new PagedRows(WORDS_PER_ENTRY, space.of(Digest.ZERO));
- idle.growTo(limit / 2);
- idle.set(7, 3, 42);
+        idle.growTo(limit / 2);
+        idle.set(7, 3, 42);
 
         for (int weight = 0; weight < limit / 3; weight += ShardLimits.ENTRIES_PER_BATCH) {
             space.of(Batches.AUCTION).count(ShardLimits.HEAP_BYTES_PER_BATCH);
@@ -50,7 +49,10 @@ class IdleTablesTest {
             }
 
             assertThat(moving.join()).isPositive();
-            assertThat(IntStream.range(0, count).mapToLong(row -> rows.get(row, 0)).distinct()).containsExactly(passes);
+            assertThat(IntStream.range(0, count)
+                            .mapToLong(row -> rows.get(row, 0))
+                            .distinct())
+                    .containsExactly(passes);
         }
     }
 }

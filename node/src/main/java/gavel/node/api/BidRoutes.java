@@ -74,7 +74,11 @@ final class BidRoutes {
                     request.caller(),
                     entries.count(),
                     () -> backend.validator()
-                            .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow, keep), reply))) {
+                            .submit(
+                                    auction,
+                                    entries,
+                                    sender(request, System.nanoTime() - arrivedNs, isSlow, keep),
+                                    reply))) {
                 for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
                     request.incoming().notice();
                 }
@@ -90,8 +94,8 @@ final class BidRoutes {
         Duration wait = Duration.ofMillis(request.waitMs());
         slots(request, slots -> {
             requireAny(slots.size());
-            Runnable ask =
-                    () -> backend.validator().receipts(auction, slots, wait, sender(request, 0, false, 0), request::reply);
+            Runnable ask = () ->
+                    backend.validator().receipts(auction, slots, wait, sender(request, 0, false, 0), request::reply);
             if (!lookupQueue.offer(request.caller(), slots.size(), ask)) {
                 metrics.overloaded(Overload.LOOKUP_QUEUE);
                 request.reply(busy(slots.size()));
@@ -119,7 +123,8 @@ final class BidRoutes {
                 request.caller().id(),
                 !request.caller().isUnknown(),
                 hasAllNotices ? () -> {} : () -> incoming.execute(incoming::notice),
-                waitedNs, keep);
+                waitedNs,
+                keep);
     }
 
     private void answer(Request request, Entries entries, Answers answers, long arrivedNs) {

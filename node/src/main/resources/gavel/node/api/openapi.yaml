@@ -126,6 +126,12 @@ paths:
           in: query
           description: A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
           schema: {type: integer, minimum: 0}
+        - name: keep
+          in: query
+          description: >-
+            A validator that has no quorum, or has just started, keeps so many of the last entries, and takes them ahead of newer ones when it can.
+            It answers them at once, with `no_quorum` or `pending`. Ask this of one validator only, and only in the last seconds.
+          schema: {type: integer, minimum: 0, maximum: 512}
       requestBody:
         required: true
         description: 1 to 512 entries of 376 bytes, end to end. Sending the same bytes again is harmless.

@@ -88,7 +88,9 @@ class ClientPolicyTest {
         Rush rush = new Rush(1);
         rush.at(-2_150, () -> {
             var partition = rush.network.obstruct(
-                    (from, to, _) -> (from.peer().validator() <= 10) != (to.peer().validator() <= 10), true);
+                    (from, to, _) ->
+                            (from.peer().validator() <= 10) != (to.peer().validator() <= 10),
+                    true);
             rush.at(-150, partition::remove);
         });
         rush.run(-4_000);

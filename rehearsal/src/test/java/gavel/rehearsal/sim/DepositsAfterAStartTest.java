@@ -7,7 +7,6 @@ import gavel.core.message.LaneMessage;
 import gavel.protocol.bid.Sealer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has put all its funds down in one auction, and bids in another at a validator that has just started. */
 class DepositsAfterAStartTest extends OnFourMachines {
