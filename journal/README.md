@@ -81,6 +81,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The trader on lines](trader-on-lines.md) | the folder is keys, an outbox and a cache |
 | [Reading lines](reading-lines.md) | one read gives an account its entries and the time |
 | [Dating](dating.md) | an instruction without a read gets its date from a later one |
+| [Stored instructions](stored-instructions.md) | every bid has its own mark, and an instruction follows only that |
 | [The order of instructions](order-of-instructions.md) | every date lies inside its command, and overlapping commands cannot always be ordered |
 | [A clean slate](clean-slate.md) | a postponement that changes a key or drops a lot voids its bids |
 | [Sweeps and conditional changes](sweeps.md) | an entry says what it means to override, so its sender need not have read it |

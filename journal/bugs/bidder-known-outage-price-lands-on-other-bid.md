@@ -6,4 +6,8 @@
 
 **Cause.** Any book's sole bid on the lot is taken for the one that was changed.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.aPriceFromAnOutageDoesNotLandOnAnotherBid`.
+**Fix.** Every bid has [its own mark](../stored-instructions.md), and a change follows only that. The guess is deleted.
+
+**Cost.** A change lapses, with a note, if a book that never saw its bid has set the lot's only one and neither has a reference.
+
+**Tests.** `WrongBidTest.aPriceFromAnOutageDoesNotLandOnAnotherBid`.

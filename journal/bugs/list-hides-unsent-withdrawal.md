@@ -4,6 +4,8 @@
 
 **How it showed.** While a lot shows no bid, the list hides an unsent withdrawal of it. An earlier bid that then arrives stands until the withdrawal is sent again.
 
-**Cause.** Not traced. The list seems to show a pending withdrawal only beside the bid that it would end.
+**Cause.** A list showed a pending withdrawal only beside the bid that it would end.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.aListDoesNotHideAnUnsentWithdrawalThatALateBidNeeds`.
+**Fix.** `Unfinished` adds a note for each unconfirmed withdrawal that no listed bid shows.
+
+**Tests.** `WrongBidTest.aListDoesNotHideAnUnsentWithdrawalThatALateBidNeeds`.

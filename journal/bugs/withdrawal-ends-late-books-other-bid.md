@@ -6,4 +6,6 @@
 
 **Cause.** A withdrawal ends its line, whatever bid is there.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.aWithdrawalDoesNotEndAnotherBidOfALateBook`.
+**Fix.** It is sealed as a [withdrawal by mark](../stored-instructions.md), which ends no other bid.
+
+**Tests.** `WrongBidTest.aWithdrawalDoesNotEndAnotherBidOfALateBook`.

@@ -4,6 +4,8 @@
 
 **How it showed.** After a withdrawal with no read, a change that names the lot can be refused for "2 bids", though the list shows one.
 
-**Cause.** Not traced. The withdrawn line seems to count until its withdrawal is sent again with a date.
+**Cause.** A line counted as a bid until its withdrawal had a date, so that the withdrawal could be repeated.
 
-**Not fixed,** and no fix has been tried. Marked as expected to fail: `WrongBidTest.aWithdrawalThatIsNotYetDatedMakesNoNameAmbiguous`.
+**Fix.** `Finder` takes such a line only if no bid that may stand fits the name.
+
+**Tests.** `WrongBidTest.aWithdrawalThatIsNotYetDatedMakesNoNameAmbiguous`.

@@ -62,7 +62,6 @@ class GettingOutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a row goes to the line with the smaller deposit", withExceptions = AssertionError.class)
     void pastTheAllowanceABookCanLowerEveryDeposit() throws Exception {
         give(0, stepped, stepped.home, book("south,15,100\nsouth,30,300"));
         stepped.awaitCounted();
@@ -71,7 +70,6 @@ class GettingOutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a stored raise goes along with the withdrawal", withExceptions = AssertionError.class)
     void underACreditLimitAWithdrawalNeedsNoFunds() throws IOException {
         Player player = new Player(venue, "limited", 1_000, close);
         cancel(player);

@@ -3,6 +3,8 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong payments that the manual admits to. Its model allows them, so each says what the trader meant. */
@@ -32,22 +34,20 @@ class FormerLimitsTest {
                 """);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "no read shows the further bid, so nothing ends its line",
-            withExceptions = AssertionError.class)
-    void aLateFurtherBidIsNotChargedOnceAllThatShowedIsWithdrawn() {
+    /** A line names one bid, and how long another takes to arrive must not decide whether that counts. */
+    @ParameterizedTest
+    @CsvSource({"main,#1,north 90", "main held,#1,north 90", "main held,'',nothing"})
+    void aFurtherBidOutlivesTheWithdrawalOfAnotherLineButNotOfItsLot(String sender, String line, String left) {
         check("""
                 main> place north 30
-                main held> add north 90
-                other> withdraw north #1
+                %s> add north 90
+                other> withdraw north %s
                 arrive
-                stands nothing
-                """);
+                stands %s
+                """.formatted(sender, line, left));
     }
 
     @Test
-    @ExpectedToFail(value = "the two take different lines", withExceptions = AssertionError.class)
     void theSameWordsAsASoleAndAFurtherBidStandOnce() {
         check("""
                 main held> place north 90

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded histories of each kind. Each failure that a longer search finds has a transcript of its own. */
 class GeneratedHistoriesTest {
@@ -33,7 +32,6 @@ class GeneratedHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "see WrongBidTest", withExceptions = AssertionError.class)
     void theTraderPaysWhatItMeantWhenEntriesAndReadsComeLate() {
         check(Oracle.MONEY, "references several books two_machines outages failed_reads late_entries stalls");
     }

@@ -78,9 +78,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it is told that a later instruction has taken its place",
-            withExceptions = AssertionError.class)
     void aWithdrawalWithALateReadEndsABidThatAnEarlierBookBroughtBack() {
         check("""
                 main> place north 40 a

@@ -29,6 +29,15 @@ class WrongBidTest {
     }
 
     @Test
+    void aNumberedCurveDoesNotJoinTheStepsOfAnUnnumberedOne() {
+        check("""
+                main> place DE 30x70, DE 20x50
+                main> place DE 31x70 #1, DE 21x50 #2
+                stands DE 30x70, DE 20x50
+                """);
+    }
+
+    @Test
     void aNumberedRowDoesNotDoubleAReference() {
         check("""
                 main> place north 40 a
@@ -100,9 +109,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "any book's sole bid is taken for the one that was changed",
-            withExceptions = AssertionError.class)
     void aPriceFromAnOutageDoesNotLandOnAnotherBid() {
         check("""
                 main> place north 30
@@ -136,7 +142,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a withdrawal ends its line, whatever bid is there", withExceptions = AssertionError.class)
     void aWithdrawalDoesNotEndAnotherBidOfALateBook() {
         check("""
                 main> place north 30 a
@@ -183,9 +188,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an undated withdrawal is dropped if its own line shows nothing to end",
-            withExceptions = AssertionError.class)
     void aLotsWithdrawalWithNoReadEndsABidThatItsFolderNeverSaw() {
         check("""
                 other> add north 40
@@ -196,9 +198,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stored withdrawal is not listed while its lot shows no bid",
-            withExceptions = AssertionError.class)
     void aListDoesNotHideAnUnsentWithdrawalThatALateBidNeeds() {
         check("""
                 other> place north 20
@@ -211,9 +210,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "it is passed over for a stored bid that has taken the line",
-            withExceptions = AssertionError.class)
     void aWithdrawalWithNoReadEndsANewBidWithItsReference() {
         check("""
                 main> place north 50 a
@@ -238,7 +234,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its line still counts as a second bid", withExceptions = AssertionError.class)
     void aWithdrawalThatIsNotYetDatedMakesNoNameAmbiguous() {
         check("""
                 main> add north 20 a

@@ -40,12 +40,12 @@ record Given(
         return bid.knownTo().contains(command.machine());
     }
 
-    /** The bid that a row makes, on each line that it may have. "Gavel chooses the lines", and a confirmed answer shows them. */
+    /** The bid that a row makes, on each line that it may have. "Gavel chooses the lines", and a confirmed answer shows them, unless that came after the next step. */
     Stream<Bid> bidsOf(Row row, String reference) {
         List<Shown> shown = shownFor(row);
         Stream<Integer> lines = row.line() > 0
                 ? Stream.of(row.line())
-                : shown.isEmpty()
+                : shown.isEmpty() || command.fault().overlapsNext()
                         ? IntStream.rangeClosed(0, Shown.HIGHEST_LINE).boxed()
                         : shown.stream().map(Shown::line).distinct();
         return lines.map(line -> bid(row, reference, line, Set.of()).with(Bid.Trait.NUMBERED, row.line() > 0));

@@ -20,7 +20,7 @@ record Placement(Given given, Row row) {
                                 && bid.reference().equals(row.reference())
                                 && !isOnItsLine(bid))
                         .isEmpty()
-                && lot.such(this::needsConsent).isEmpty();
+                && lot.such(bid -> needsConsent(lot, bid) || mayBeDoubled(bid)).isEmpty();
     }
 
     Stream<Lot> outcomes(Lot lot) {
@@ -65,7 +65,7 @@ record Placement(Given given, Row row) {
     }
 
     private Stream<Lot> placeNew(Lot lot) {
-        List<Bid> beneath = lot.such(bid -> isOnItsLine(bid) && row.reference().isEmpty());
+        List<Bid> beneath = lot.such(bid -> isOnItsLine(bid) && row.reference().isEmpty() && !isNamedByARow(bid));
         Stream<Bid> keepingReference = beneath.stream()
                 .flatMap(old -> given.bidsOf(row, old.reference()).map(bid -> bid.continuing(old)));
         Stream<Bid> plain =
@@ -95,15 +95,39 @@ record Placement(Given given, Row row) {
 
     /** A file may list the other bid by words that it once had, or correct a waiting one in another row. */
     private boolean mayJoin(Lot lot, Bid bid, Bid other) {
-        return !needsConsent(other)
+        return !needsConsent(lot, other)
                 || (given.command().on(row.lot()).size() > 1
                         && (other.is(Bid.Trait.WAITING) || lot.past().stream().anyMatch(this::isListed)))
                 || (given.mayMiss(other) && !(bid.is(Bid.Trait.SOLE) && other.is(Bid.Trait.SOLE)));
     }
 
     /** "To have both, give --further, or a file that lists both." */
-    private boolean needsConsent(Bid other) {
-        return given.command().verb() == Step.Verb.PLACE && row.line() == 0 && !isListed(other);
+    private boolean needsConsent(Lot lot, Bid other) {
+        return given.command().verb() == Step.Verb.PLACE
+                && !isListed(other)
+                && (row.line() == 0 || mayMean(lot, other));
+    }
+
+    /** "So does a file that numbers several bids on a lot, opens a line, and would leave a bid on a line with no number." */
+    private boolean mayMean(Lot lot, Bid other) {
+        return given.command().on(row.lot()).size() > 1
+                && lot.such(this::isOnItsLine).isEmpty()
+                && other.line() == 0
+                && (row.reference().isEmpty() || other.reference().isEmpty());
+    }
+
+    /** "If it has no reference and would double a bid on such a line, it needs --further." */
+    private boolean mayBeDoubled(Bid other) {
+        return given.command().verb() == Step.Verb.PLACE
+                && row.line() > 0
+                && row.reference().isEmpty()
+                && other.ask().equals(row.ask());
+    }
+
+    private boolean isNamedByARow(Bid bid) {
+        return !bid.reference().isEmpty()
+                && given.command().on(row.lot()).stream()
+                        .anyMatch(it -> it.reference().equals(bid.reference()));
     }
 
     private boolean isListed(Bid bid) {

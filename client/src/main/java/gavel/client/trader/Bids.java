@@ -250,12 +250,7 @@ public final class Bids {
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
         List<String> notes = new ArrayList<>(trader.stores.flush());
-        notes.addAll(auction.look(view -> Dating.lapsed(view)
-                .map(change ->
-                        "your change on %s does not count, since another machine had ended that bid or put a new one in its place"
-                                .formatted(change.id.lot()))
-                .distinct()
-                .toList()));
+        notes.addAll(auction.look(view -> new Unfinished(view).notes().toList()));
         if (auction.look(view -> view.present().skipping().below() > 0)) {
             notes.add(
                     "the rows of earlier books were not read, so an unchanged row may rank earlier in a tie than its stamp says");

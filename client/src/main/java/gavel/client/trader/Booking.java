@@ -8,8 +8,8 @@ import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Plans a whole book: the one set that makes the account's bids equal to the rows, whatever was said before. */
 final class Booking {
     /** What validators see of a bid, beside its lot and line. */
-    private record Looks(long mark, Money deposit) {}
+    private record Looks(long name, Money deposit) {}
 
     private final Planner planner;
     private final View view;
@@ -41,7 +41,7 @@ final class Booking {
 
     private final Origin origin;
 
-    /** By row, once its lot is known to be listed. */
+    /** By row, once its lot is known to be listed. A row that names no bid has none yet. */
     private final long[] marks;
 
     Booking(Planner planner, List<Wish> wishes) {
@@ -84,8 +84,8 @@ final class Booking {
 
     private void plan(String lot, List<Integer> rows) {
 
-        checkReferences(rows);
         Map<Line, Integer> taken = chooseLines(lot, rows);
+        markUnnamed(lot, rows);
         Set<Line> lines = new LinkedHashSet<>(taken.keySet());
         view.on(lot).forEach(line -> lines.add(line.id().line()));
 
@@ -97,18 +97,6 @@ final class Booking {
                 set(line, row);
             } else if (line.isLive()) {
                 withdraw(line);
-            }
-        }
-    }
-
-    private void checkReferences(List<Integer> rows) {
-        Map<String, Ask> asks = new HashMap<>();
-        for (int row : rows) {
-            Wish wish = wishes.get(row);
-            if (!wish.reference().isEmpty()
-                    && !asks.computeIfAbsent(wish.reference(), _ -> wish.ask()).equals(wish.ask())) {
-                planner.mistake(
-                        wish.row(), wish.mistake("reference", "another bid on this lot has the same reference"));
             }
         }
     }
@@ -125,12 +113,15 @@ final class Booking {
                 planner.mistake(wish.row(), wish.sharesLine());
             }
         }
-        keepLines(lot, left, taken, top -> new Looks(top.mark, top.deposit), this::looks);
+        // The largest deposits go together, so a book that lowers them all raises none on its line.
+        left.sort(Comparator.comparing((Integer row) -> looks(row).deposit()).reversed());
+        keepLines(lot, left, taken, top -> new Looks(top.name(), top.deposit), this::looks);
         // A change that names the reference may have to go without a read, to the line that its folder last saw.
-        keepLines(lot, left, taken, top -> top.mark, row -> marks[row]);
+        keepLines(lot, left, taken, Word::name, row -> marks[row]);
         // Validators that have no room for a new bid still take a change.
         keepLines(lot, left, taken, _ -> true, _ -> true);
         long number = 1;
+        left.sort(null);
         for (int row : left) {
             while (taken.putIfAbsent(Line.numbered(number), row) != null) {
                 number++;
@@ -178,13 +169,11 @@ final class Booking {
         if (rows.isEmpty()) {
             return;
         }
-        Map<K, Deque<Line>> free = new HashMap<>();
-        for (LineView line : view.on(lot)) {
-            if (line.isWanted() && !taken.containsKey(line.id().line())) {
-                free.computeIfAbsent(ofBid.apply(line.top().orElseThrow()), _ -> new ArrayDeque<>(1))
-                        .add(line.id().line());
-            }
-        }
+        Map<K, Deque<Line>> free = bidsOn(lot)
+                .filter(bid -> !taken.containsKey(bid.id.line()))
+                .sorted(Comparator.comparing((Word bid) -> bid.deposit).reversed())
+                .collect(Collectors.groupingBy(
+                        ofBid, Collectors.mapping(bid -> bid.id.line(), Collectors.toCollection(ArrayDeque::new))));
         if (!free.isEmpty()) {
             rows.removeIf(row -> {
                 Optional<Line> line =
@@ -193,6 +182,10 @@ final class Booking {
                 return line.isPresent();
             });
         }
+    }
+
+    private Stream<Word> bidsOn(String lot) {
+        return view.on(lot).stream().filter(LineView::isWanted).flatMap(line -> line.top().stream());
     }
 
     private void set(LineView line, int row) {
@@ -228,21 +221,26 @@ final class Booking {
                 new Draft(line.id(), dated, mark, ask, deposit, reference, origin, Scope.LINE, Optional.empty()));
     }
 
-    /** A bid that was carried over keeps its earlier listing's mark, or an unread change of it would lapse. */
     private void mark(String lot, List<Integer> rows) {
-        Set<Long> carried = view.listings().size() == 1
-                ? Set.of()
-                : view.on(lot).stream()
-                        .filter(LineView::isWanted)
-                        .map(line -> line.top().orElseThrow().mark)
-                        .collect(Collectors.toSet());
         for (int row : rows) {
-            String reference = wishes.get(row).reference();
-            marks[row] = planner.namesake(wishes.get(row))
-                    .map(bid -> bid.mark)
-                    .orElseGet(() -> planner.mark(lot, reference));
-            if (!carried.isEmpty() && !reference.isEmpty()) {
-                view.marks(lot, reference).stream().filter(carried::contains).forEach(mark -> marks[row] = mark);
+            Wish wish = wishes.get(row);
+            marks[row] =
+                    planner.namesake(wish).map(bid -> bid.mark).orElseGet(() -> planner.mark(lot, wish.reference()));
+        }
+    }
+
+    /**
+     * A row with no reference or line is a new bid, since to say which step it was would show whether its price has changed. But a
+     * lot's only row is its only bid.
+     */
+    private void markUnnamed(String lot, List<Integer> rows) {
+        List<Word> bids = bidsOn(lot).limit(2).toList();
+        boolean isOneForOne =
+                rows.size() == 1 && bids.size() == 1 && !bids.getFirst().isNamed();
+        for (int row : rows) {
+            Wish wish = wishes.get(row);
+            if (wish.reference().isEmpty() && planner.namesake(wish).isEmpty()) {
+                marks[row] = isOneForOne && wish.line().isEmpty() ? bids.getFirst().mark : Planner.randomMark();
             }
         }
     }

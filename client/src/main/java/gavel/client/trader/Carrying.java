@@ -4,7 +4,6 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.util.ArrayList;
@@ -26,9 +25,6 @@ final class Carrying {
      * @param obstacle no consent removes it
      */
     record Check(Optional<String> obstacle, List<Slip> slips) {}
-
-    /** For the copy of a sweep whose own line has a later word. */
-    private static final Line SPARE = new Line(-1, -1);
 
     private final Planner planner;
     private final View view;
@@ -82,16 +78,15 @@ final class Carrying {
 
     /**
      * Changes that no cancelled listing took go with any request, unless that has a step for the same line. One that needs
-     * more funds does not, since it could stop the request. A withdrawal of a whole lot goes with any request about that lot.
+     * a higher deposit does not. A withdrawal that reaches beyond its line goes with any request about its lot.
      */
     void takeAlong(List<Step> steps) {
         steps.stream()
                 .map(Step::lot)
                 .distinct()
-                .flatMap(lot -> view.listings().stream()
-                        .flatMap(listing -> listing.lines().sweeps(lot)))
-                .filter(sweep -> view.line(sweep.id).awaits(sweep))
-                .forEach(sweep -> finish(view.line(sweep.id), sweep));
+                .flatMap(view::wideWithdrawals)
+                .filter(word -> view.line(word.id).awaits(word))
+                .forEach(word -> finish(view.line(word.id), word));
         List<Words> cancelled = view.listings().subList(0, view.listings().size() - 1);
         if (!cancelled.isEmpty()) {
             Set<LineId> planned = steps.stream().map(Verdicts::line).collect(Collectors.toSet());
@@ -135,19 +130,33 @@ final class Carrying {
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */
     void finish(LineView line, Word word) {
         if (word.id.equals(line.id()) && isBuried(word)) {
-            LineId spare = new LineId(word.id.lot(), SPARE);
             Revision revision = new Revision(word.precedence.revision());
-            planner.copy(Draft.withdrawal(spare, revision, Entries.NO_MARK, "", word.origin(), Scope.SWEEP));
+            planner.copy(
+                    word.sweeps()
+                            ? Draft.withdrawal(
+                                    LineId.spare(word.id.lot(), Word.GUARD),
+                                    revision,
+                                    Entries.NO_MARK,
+                                    "",
+                                    word.origin(),
+                                    Scope.SWEEP)
+                            : Draft.withdrawal(
+                                    LineId.spare(word.id.lot(), word.mark),
+                                    revision,
+                                    word.mark,
+                                    word.reference,
+                                    word.origin(),
+                                    word.scope()));
             return;
         }
         if (view.counts(word)) {
             // A sweep from another line would be taken for that line's word.
             if (word.id.equals(line.id()) || !word.isProven()) {
-                planner.send(word);
+                planner.send(word.source());
             }
             return;
         }
-        // A sweep from elsewhere is copied as a withdrawal of this line's bid.
+        // An end from elsewhere is copied as a withdrawal of this line's bid.
         Word named = word.id.equals(line.id()) ? word : line.own().findFirst().orElse(word);
         planner.copy(new Draft(
                 line.id(),
@@ -161,10 +170,10 @@ final class Carrying {
                 Optional.of(word)));
     }
 
-    /** Whether it is a sweep that has lost its line. It still has the lot's other bids to end. */
+    /** Whether it is a withdrawal that has lost its line, and still has bids on others to end. */
     private boolean isBuried(Word word) {
         LineView line = view.line(word.id);
-        return word.sweeps() && (planner.buries(line) || !line.top().equals(Optional.of(word)));
+        return view.isWide(word) && (planner.buries(word) || !line.top().equals(Optional.of(word)));
     }
 
     Money deposit(Word word) {

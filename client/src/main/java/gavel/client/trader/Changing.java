@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 final class Changing {
     private static final String NAMED_TWICE = "another row names the same bid";
 
+    private static final String LOST_IN_A_BOOK =
+            "a book has changed the bids on its lot since that slot, and with no reference nothing says which of them you mean: name one as it is listed now";
+
     private final Planner planner;
     private final View view;
     private final Finder finder;
@@ -93,15 +96,17 @@ final class Changing {
             if (finder.find(name, Set.of()).lines().stream().anyMatch(LineView::isLive)) {
                 return mistake(name, NAMED_TWICE);
             }
-            if (found.lines().isEmpty() && found.former().stream().anyMatch(Changing::isRenamed)) {
+            if (found.lines().isEmpty() && found.former().stream().anyMatch(line -> isRenamed(found, line))) {
                 return mistake(name, renamed(name));
+            } else if (isLostInABook(name, found)) {
+                return mistake(name, LOST_IN_A_BOOK);
             }
             return known ? withdrawn(name) : mistake(name, finder.unknown(name));
         }
         return only(name, found.lines()).flatMap(line -> {
             // A withdrawal that has no receipt has not ended the bid.
-            Word old = line.top()
-                    .filter(top -> !top.isWithdrawal())
+            Word old = found.on(line)
+                    .filter(bid -> !bid.isWithdrawal() && line.isWanted())
                     .or(line::possibleBid)
                     .or(line::top)
                     .orElseThrow();
@@ -134,23 +139,30 @@ final class Changing {
             Optional<Ask> amount = Optional.of(ask);
             // A bid that has yet to be compared with the lot's other lines still has to be at its new amount.
             int twins = old.origin().unread().map(Origin.Unread::twins).orElse(0);
-            boolean follows =
-                    !planner.setting.timing().read() && name.line().isEmpty() && isOnlyOneWith(reference, old);
-            planner.say(
-                    line, amount, deposit, old.mark, reference, follows ? Reach.ITS_REFERENCE : Reach.ITS_BID, twins);
+            long mark = view.hasMarks() && sharesMark(old) ? Planner.randomMark() : old.mark;
+            planner.say(line, amount, deposit, mark, reference, reach(name, old), twins);
             Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;
             return Optional.of(Planner.step(action, line, reference, amount, deposit, slips));
         });
     }
 
-    /** Whether the reference, or else the lot, is enough to find the bid. */
-    private boolean isOnlyOneWith(String reference, Word bid) {
-        return reference.isEmpty()
-                ? bid.mark == Entries.NO_MARK
-                        && view.wordsOn(bid.id.lot()).filter(view::isWanted).allMatch(bid::equals)
-                : view.named(bid.id.lot(), reference).stream()
-                        .filter(view::isWanted)
-                        .allMatch(bid::equals);
+    /** A change follows its bid's mark to any line, unless it names the line. */
+    private Reach reach(BidName name, Word bid) {
+        return name.line().isEmpty() && bid.mark != Entries.NO_MARK && !sharesMark(bid)
+                ? Reach.ITS_REFERENCE
+                : Reach.ITS_BID;
+    }
+
+    /** Only a program that seals for itself, or release 4.0.0, gives two bids one reference. */
+    private boolean sharesMark(Word bid) {
+        return view.isWanted(bid) && view.ofBid(bid).anyMatch(other -> !other.equals(bid) && view.isWanted(other));
+    }
+
+    /** Whether the name is only the old slot of a step that may live on as any row of a book. */
+    private boolean isLostInABook(BidName name, Finder.Found found) {
+        return finder.withSlot(name.lot(), name.which()).stream()
+                .map(word -> view.line(word.id))
+                .anyMatch(line -> found.on(line).filter(line::isLostInABook).isPresent());
     }
 
     private Step changedSincePreview(Repricing row, LineView line) {
@@ -171,7 +183,9 @@ final class Changing {
         Finder.Found found = finder.find(name, claimed);
         String lot = name.lot().isEmpty() ? name.which() : name.lot();
         if (found.lines().stream().anyMatch(LineView::isLive)) {
-            return only(name, found.lines()).map(line -> withdraw(name, line));
+            return only(name, found.lines()).map(line -> withdraw(name, line, found.on(line)));
+        } else if (isLostInABook(name, found)) {
+            return mistake(name, LOST_IN_A_BOOK);
         }
         Stream<LineView> lines = found.lines().stream();
         if (planner.unlisted(lot).isEmpty() && mayMeanUnseenBid(name, lot)) {
@@ -182,10 +196,10 @@ final class Changing {
         }
         Optional<LineView> line = lines.filter(it -> !claimed.contains(it.id())).findFirst();
         if (line.isPresent()) {
-            return only(name, List.of(line.get())).map(it -> withdraw(name, it));
+            return only(name, List.of(line.get())).map(it -> withdraw(name, it, found.on(it)));
         }
         if (found.lines().isEmpty() && !found.former().isEmpty()) {
-            return Optional.of(passOver(name, found.former().getFirst()));
+            return Optional.of(passOver(name, found));
         }
         if (!finder.find(name, Set.of()).lines().isEmpty()) {
             return mistake(name, NAMED_TWICE);
@@ -212,49 +226,72 @@ final class Changing {
                         || view.on(lot).stream().allMatch(line -> line.shown().isEmpty()));
     }
 
-    private Step withdraw(BidName name, LineView line) {
+    private Step withdraw(BidName name, LineView line, Optional<Word> old) {
         if (previewed.isAnotherBid(line)) {
             return Planner.step(Action.WITHDRAW, line, name.reference(), Optional.empty(), Money.ZERO, List.of())
                     .leftOut(Optional.of("a new bid has been placed on %s since the preview, and it stands"
                             .formatted(line.id().lot())));
         }
-        Optional<Word> old = line.own().filter(word -> word.mark != Word.GUARD).findFirst();
+        String lot = line.id().lot();
         String reference = old.map(word -> reference(name, word)).orElse(name.reference());
-        long mark = old.map(word -> word.mark)
-                .orElseGet(() -> planner.mark(line.id().lot(), reference));
         boolean namesBid = !name.reference().isEmpty()
-                || !(name.which().isEmpty() || name.which().equals(line.id().lot()));
-        // On a lot that shows no bid at all, the one that is meant may be on its way to any line.
-        boolean isUnseen = line.shown().isEmpty()
-                && view.on(line.id().lot()).stream()
-                        .allMatch(other -> other.shown().isEmpty())
+                || !(name.which().isEmpty() || name.which().equals(lot));
+        // Where marks name no bids, only a sweep stops one that is on its way to an unknown line.
+        boolean needsSweep = !view.hasMarks()
+                && view.on(lot).stream().allMatch(other -> other.shown().isEmpty())
                 && planner.setting.timing().read()
                 && name.line().isEmpty();
         boolean wasRenewed = name.which().equals(name.lot());
-        boolean onAnyLine = name.line().isEmpty()
-                && (name.which().isEmpty()
-                        || name.which().equals(reference)
-                        || (!reference.isEmpty()
-                                && old.filter(bid -> isOnlyOneWith(reference, bid))
-                                        .isPresent()));
-        Reach reach = namesBid && !isUnseen
-                ? (onAnyLine ? Reach.ITS_REFERENCE : Reach.ITS_BID)
-                : name.line().isEmpty() || wasRenewed ? Reach.ITS_LOT : Reach.ITS_LINE;
-        planner.say(line, Optional.empty(), Money.ZERO, mark, reference, reach, 0);
+        if (namesBid && !needsSweep) {
+            long mark = old.map(bid -> view.hasMarks() && sharesMark(bid) ? Entries.NO_MARK : bid.mark)
+                    .orElseGet(() -> planner.mark(lot, reference));
+            Reach reach = old.map(bid -> reach(name, bid)).orElse(Reach.ITS_REFERENCE);
+            planner.say(line, Optional.empty(), Money.ZERO, mark, reference, reach, 0);
+        } else if (name.line().isEmpty() || wasRenewed) {
+            long mark = old.map(bid -> bid.mark).orElseGet(() -> planner.mark(lot, reference));
+            planner.say(
+                    line,
+                    Optional.empty(),
+                    Money.ZERO,
+                    mark == Word.GUARD ? Entries.NO_MARK : mark,
+                    reference,
+                    Reach.ITS_LOT,
+                    0);
+        } else {
+            planner.say(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Reach.ITS_LINE, 0);
+        }
         return Planner.step(Action.WITHDRAW, line, reference, Optional.empty(), Money.ZERO, List.of());
     }
 
-    /** The bid is gone, and a new one has its line. That must count, or the old one may still stand. */
-    private Step passOver(BidName name, LineView line) {
-        line.top().filter(view::counts).ifPresent(planner::send);
-        Step step = Planner.step(Action.PASS_OVER, line, name.reference(), Optional.empty(), Money.ZERO, List.of());
-        return isRenamed(line) ? step.leftOut(Optional.of(renamed(name))) : step;
+    /**
+     * The bid is gone, and a new one has its line. That must count, or the old one may still stand. Another machine may also
+     * have placed it anew, so it is withdrawn by its mark, on a line that no bid has.
+     */
+    private Step passOver(BidName name, Finder.Found found) {
+        LineView line = found.former().getFirst();
+        Word bid = found.on(line).orElseThrow();
+        line.top().map(Word::source).filter(view::counts).ifPresent(planner::send);
+        LineView spare = view.line(LineId.spare(bid.id.lot(), bid.mark));
+        boolean mayStand =
+                bid.mark != Entries.NO_MARK && !planner.setting.timing().read();
+        if (mayStand || (bid.mark != Entries.NO_MARK && view.hasMarks())) {
+            planner.say(spare, Optional.empty(), Money.ZERO, bid.mark, reference(name, bid), Reach.ITS_REFERENCE, 0);
+        }
+        Step step = Planner.step(
+                mayStand ? Action.WITHDRAW : Action.PASS_OVER,
+                mayStand ? spare : line,
+                name.reference(),
+                Optional.empty(),
+                Money.ZERO,
+                List.of());
+        return isRenamed(found, line) ? step.leftOut(Optional.of(renamed(name))) : step;
     }
 
-    /** Whether a bid with no reference has taken another's place directly. The trader may think of the two as one. */
-    private static boolean isRenamed(LineView line) {
+    /** Whether a bid with no reference has directly taken the place of one that had it. The trader may think of the two as one. */
+    private static boolean isRenamed(Finder.Found found, LineView line) {
         return line.isWanted()
-                && line.top().orElseThrow().mark == Entries.NO_MARK
+                && found.on(line).filter(Word::isNamed).isPresent()
+                && !line.top().orElseThrow().isNamed()
                 && line.below(line.ofPresentBid().getLast()).limit(1).anyMatch(earlier -> !earlier.isWithdrawal());
     }
 
@@ -273,12 +310,6 @@ final class Changing {
                     name,
                     "the bid on " + line.id().lot()
                             + " does not fit the rest of this row: if you mean it, name it by its reference or its slot");
-        }
-        if (finder.isLostInABook(name, line)) {
-            return mistake(
-                    name,
-                    "a book has changed the bids on %s since that slot, and with no reference nothing says which of them you mean: name one as it is listed now"
-                            .formatted(line.id().lot()));
         }
         if (!claimed.add(line.id())) {
             return mistake(name, NAMED_TWICE);

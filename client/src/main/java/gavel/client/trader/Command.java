@@ -39,14 +39,14 @@ final class Command {
     record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, Optional<Entries> commit) {
         List<Word> lastSeals() {
             return auction.look(view -> sealed.stream()
-                    .flatMap(word -> Dating.sealsOf(view, word).stream())
+                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
                     .toList());
         }
 
         /** Its words as they were last sealed, but for those that cannot go yet. */
         List<Word> toSend() {
             return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
-                    .flatMap(word -> Dating.sealsOf(view, word).stream())
+                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
                     .filter(word -> view.counts(word) && !word.isHeldBack())
                     .toList());
         }

@@ -26,6 +26,11 @@ record Draft(
         return new Draft(id, revision, mark, Optional.empty(), Money.ZERO, reference, origin, scope, Optional.empty());
     }
 
+    /** That of its original. */
+    Words listing() {
+        return original.orElseThrow().listing;
+    }
+
     @Override
     public String toString() {
         return "a value of " + id;

@@ -40,6 +40,12 @@ final class EndCheck {
      * @param own the step's word. Without a receipt at or above it, an earlier instruction that is on its way could still win
      */
     boolean holds(Step step, LineView line, Optional<Word> own) {
+        if (own.filter(view::isAside).isPresent()) {
+            return own.get().isProven()
+                    && view.counts(own.get())
+                    && view.ofBid(own.get())
+                            .noneMatch(bid -> view.line(bid.id).possibleBid().equals(Optional.of(bid)));
+        }
         return line.firm()
                 .filter(firm -> !firm.exceedsItsDeposit()
                         && own.map(it -> line.downTo(it).contains(firm)).orElse(true)

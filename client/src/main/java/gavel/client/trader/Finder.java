@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Finds the lines that a trader's names mean. */
@@ -24,8 +23,20 @@ final class Finder {
      *
      * @param lines those whose present bid fits. If any of them is live, it has only those
      * @param former those where only an earlier bid fits
+     * @param words on each of all those, the last word that fits
      */
-    record Found(List<LineView> lines, List<LineView> former) {}
+    record Found(List<LineView> lines, List<LineView> former, Map<LineId, Word> words) {
+        /** The last word about the named bid on the line. */
+        Optional<Word> on(LineView line) {
+            return Optional.ofNullable(words.get(line.id()))
+                    .map(named -> line.ofPresentBid().contains(named)
+                            ? line.ofPresentBid().stream()
+                                    .filter(word -> !word.isWithdrawal())
+                                    .findFirst()
+                                    .orElse(named)
+                            : named);
+        }
+    }
 
     private final View view;
 
@@ -41,21 +52,44 @@ final class Finder {
     Found find(BidName name, Set<LineId> claimed) {
         Set<LineView> lines = new LinkedHashSet<>();
         Set<LineView> former = new LinkedHashSet<>();
+        Map<LineId, Word> words = new HashMap<>();
         for (Word word : fitting(name)) {
-            LineView line = view.line(word.id);
             if (!view.isVoid(word) && (!name.isOnlyLot() || !claimed.contains(word.id))) {
-                // A list shows the bid that stands until a new one on its line has a receipt, and gives its slot.
-                boolean listed = name.which().equals(word.slot.toString())
-                        && line.shown().equals(Optional.of(word));
-                boolean present = listed
-                        || ofPresentBid
-                                .computeIfAbsent(word.id, _ -> Set.copyOf(line.ofPresentBid()))
-                                .contains(word);
-                (present ? lines : former).add(line);
+                (isOfPresentBid(word) ? lines : former).add(view.line(word.id));
+                words.merge(word.id, word, BinaryOperator.maxBy(view.order()));
             }
         }
-        List<LineView> live = lines.stream().filter(LineView::isLive).toList();
-        return new Found(live.isEmpty() ? List.copyOf(lines) : live, List.copyOf(former));
+        // A list shows the bid that stands until a new one on its line has a receipt.
+        Stream<LineView> listed = former.stream()
+                .filter(line -> line.firm()
+                        .filter(firm -> !firm.isWithdrawal())
+                        .equals(Optional.ofNullable(words.get(line.id()))));
+        List<LineView> surest = Stream.of(
+                        lines.stream()
+                                .filter(line ->
+                                        line.isWanted() || line.possibleBid().isPresent()),
+                        listed,
+                        lines.stream().filter(LineView::isLive))
+                .map(Stream::toList)
+                .filter(some -> !some.isEmpty())
+                .findFirst()
+                .orElseGet(() -> lines.stream()
+                        .filter(line -> former.isEmpty() || line.shown().isPresent())
+                        .toList());
+        return new Found(surest, List.copyOf(former), words);
+    }
+
+    private boolean isOfPresentBid(Word word) {
+        return ofPresentBid
+                .computeIfAbsent(word.id, id -> Set.copyOf(view.line(id).ofPresentBid()))
+                .contains(word);
+    }
+
+    /** A slot names its entry's bid, which may be on another line by now. */
+    private Stream<Word> withItsBid(Word word) {
+        return view.isVoid(word) || (isOfPresentBid(word) && view.line(word.id).isWanted())
+                ? Stream.of(word)
+                : Stream.concat(Stream.of(word), view.ofBid(word));
     }
 
     /** Whether the rest of a row that names only a lot is true of the bid there, as far as this folder can read it. */
@@ -65,35 +99,14 @@ final class Finder {
         }
         List<Word> words = line.ofPresentBid();
         boolean fitsAnother = name.unreferenced()
-                && words.getFirst().mark != Entries.NO_MARK
-                && view.wordsOn(line.id().lot()).anyMatch(word -> word.mark == Entries.NO_MARK && !word.isWithdrawal());
+                && words.getFirst().isNamed()
+                && view.wordsOn(line.id().lot()).anyMatch(word -> !word.isNamed() && !word.isWithdrawal());
         return !fitsAnother
                 && name.asked()
                         .map(asked -> words.stream()
                                 .anyMatch(word ->
                                         word.amount.map(asked::describes).orElse(true)))
                         .orElse(true);
-    }
-
-    /**
-     * Whether the name is an old slot that may no longer mean the line's bid. A book deals a lot's changed rows that have no
-     * reference to any of its lines, so nothing says which of them an earlier one became.
-     */
-    boolean isLostInABook(BidName name, LineView line) {
-        String lot = line.id().lot();
-        List<Word> words = line.ofPresentBid();
-        int named = withSlot(lot, name.which()).stream()
-                .mapToInt(words::indexOf)
-                .max()
-                .orElse(0);
-        return named > 0
-                && words.get(named).mark == Entries.NO_MARK
-                && IntStream.range(0, named)
-                        .anyMatch(at ->
-                                words.get(at).isInSet() && !words.get(at).amount.equals(words.get(at + 1).amount))
-                && view.on(lot).stream()
-                        .anyMatch(other ->
-                                !other.id().equals(line.id()) && other.shown().isPresent());
     }
 
     /** The void bids that fit the name. */
@@ -145,7 +158,7 @@ final class Finder {
         if (!name.which().isEmpty()) {
             String which = name.which();
             parts.add(Stream.of(
-                            withSlot(lot, which).stream(),
+                            withSlot(lot, which).stream().flatMap(this::withItsBid),
                             lot.isEmpty() || lot.equals(which) ? view.wordsOn(which) : Stream.<Word>empty(),
                             withReference(lot, which).stream())
                     .flatMap(words -> words)

@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.trader.OwnBid.State;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
@@ -137,6 +138,9 @@ final class LineView {
     /** The word and the earlier ones about its bid, highest first. */
     List<Word> ofBidUpTo(Word word) {
         int start = words.indexOf(word);
+        if (start < 0) {
+            return List.of(word);
+        }
         int end = start + 1;
         while (end < words.size() && continues(words.get(end - 1), words.get(end))) {
             end++;
@@ -169,7 +173,7 @@ final class LineView {
         if (!word.isOwn()
                 || word.isProven()
                 || view.isVoid(word)
-                || (word.sweeps() ? view.hasSweepFor(word) : !top().equals(Optional.of(word)))) {
+                || (view.isWide(word) ? view.hasHeir(word) : !isLastAnywhere(word))) {
             return false;
         }
         return view.counts(word)
@@ -177,6 +181,14 @@ final class LineView {
                 : view.isOpen()
                         && !word.isInSet()
                         && (word.isWithdrawal() || possibleBid().isPresent());
+    }
+
+    /** Whether it is the last word here, or on a line from which it has moved its bid. */
+    private boolean isLastAnywhere(Word word) {
+        return top().equals(Optional.of(word))
+                || view.ofBid(word)
+                        .anyMatch(other ->
+                                view.line(other.id).top().map(Word::source).equals(Optional.of(word)));
     }
 
     /** Any bid on this line, as the trader is shown it. */
@@ -315,12 +327,37 @@ final class LineView {
                         : "it has not been placed again since the postponement");
     }
 
-    /** Whether the two words are about one bid, if nothing lies between them. */
+    /**
+     * Whether the two words are about one bid, if nothing lies between them. A book deals its rows that have no reference to any of a
+     * lot's lines, so with no mark to go by, only an unchanged one is known to be the same bid.
+     */
     boolean continues(Word later, Word earlier) {
-        boolean sameReference = !later.id.equals(id)
-                || later.mark == earlier.mark
-                || (!later.reference.isEmpty() && later.reference.equals(view.reference(earlier)));
-        return later.isWithdrawal() ? sameReference : sameReference && !earlier.isWithdrawal();
+        if (later.isWithdrawal()) {
+            return !later.id.equals(id)
+                    || later.sweeps()
+                    || later.mark == Entries.NO_MARK
+                    || later.mark == Word.GUARD
+                    || view.isOneBid(later, earlier);
+        } else if (earlier.isWithdrawal()) {
+            return false;
+        }
+        boolean isDealt = later.isInSet()
+                && later.mark == Entries.NO_MARK
+                && view.on(id.lot()).stream()
+                        .anyMatch(other -> !other.id.equals(id) && other.shown().isPresent());
+        return (!isDealt && view.isOneBid(later, earlier)) || (later.isInSet() && later.hasWordsOf(earlier));
+    }
+
+    /** Whether a book has ended this bid, which has no reference, and so may live on as any of the lot's others. */
+    boolean isLostInABook(Word bid) {
+        int at = words.indexOf(bid);
+        while (at > 0 && !words.get(at - 1).isWithdrawal() && continues(words.get(at - 1), words.get(at))) {
+            at--;
+        }
+        return !bid.isNamed()
+                && at > 0
+                && words.get(at - 1).isInSet()
+                && view.on(id.lot()).stream().anyMatch(LineView::isWanted);
     }
 
     /** By the tally's rule for {@link LineRules#tieEntry ties}, of a word that has its receipt. */

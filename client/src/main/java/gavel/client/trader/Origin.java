@@ -15,7 +15,7 @@ public record Origin(Moment given, Optional<Unread> unread) {
 
     /** What an instruction is meant to override, of the earlier words on its line that its sender has not seen. */
     public enum Reach {
-        /** A new bid overrides only sweeps and guards. */
+        /** A new bid overrides only withdrawals of other bids. */
         NOTHING,
         /** A change overrides its own bid's amounts, but neither a withdrawal nor a new bid. */
         ITS_BID,
@@ -23,7 +23,7 @@ public record Origin(Moment given, Optional<Unread> unread) {
         ITS_LINE,
         /** One that names only a lot also sweeps its other lines. */
         ITS_LOT,
-        /** As {@link #ITS_BID}, and also the bid that has taken its place on its lot: see {@link Dating#strays}. */
+        /** As {@link #ITS_BID}, on whichever line of the lot its mark is by then. */
         ITS_REFERENCE
     }
 

@@ -1,6 +1,8 @@
 package gavel.client.trader;
 
 import gavel.protocol.bid.Line;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,9 @@ final class OtherLines {
     /** Only lines that Gavel may have chosen, since a program may give two of its own lines one amount. */
     private final Map<Ask, Line> byAmount = new HashMap<>();
 
+    /** The steps that Gavel gave lines with no number, if the request numbers a whole curve. */
+    private final List<Word> unnumbered = new ArrayList<>();
+
     OtherLines(View view, String lot, List<Wish> rows) {
         this.view = view;
         Set<String> named = rows.stream().map(Wish::line).collect(Collectors.toSet());
@@ -28,11 +33,31 @@ final class OtherLines {
                 byMark.put(bid.mark, line);
                 if (line.number().isEmpty()) {
                     bid.amount.ifPresent(ask -> byAmount.put(ask, line));
+                    if (rows.size() > 1 && !named.contains("")) {
+                        unnumbered.add(bid);
+                    }
                 } else if (line.equals(Line.FIRST)) {
                     bid.amount.ifPresent(ask -> byAmount.putIfAbsent(ask, line));
                 }
             }
         }
+        unnumbered.sort(Comparator.comparing(Word::isNamed));
+    }
+
+    /** A row that opens a line may be meant as a new price of such a step, unless their references tell them apart. */
+    Optional<Slip> leftStanding(Wish wish, LineView own) {
+        return unnumbered.stream()
+                .findFirst()
+                .filter(bid -> !own.isWanted() && (wish.reference().isEmpty() || !bid.isNamed()))
+                .map(bid -> Planner.slip(
+                        Slip.Kind.FURTHER,
+                        wish.lot() + " " + wish.line() + " " + bid.id.line() + " " + unnumbered.size(),
+                        wish.mistake(
+                                "line",
+                                "your bid%s on this lot has no line number, and would stand too. To replace it, set the whole book, or withdraw it first"
+                                        .formatted(bid.amount
+                                                .map(ask -> " of " + ask)
+                                                .orElse("")))));
     }
 
     /** The mistake of a row that brings another line's reference to its own. */

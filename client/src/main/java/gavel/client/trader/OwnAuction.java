@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
@@ -142,12 +141,12 @@ final class OwnAuction {
     /** The folder's words that wait for a read. */
     List<Word> undated() {
         return look(
-                view -> untimed(view).filter(word -> Dating.isDue(view, word)).toList());
+                view -> view.untimed().filter(word -> Dating.isDue(view, word)).toList());
     }
 
     /** Those too for which a read is not sure to do anything. */
     List<Word> untimed() {
-        return look(view -> untimed(view).toList());
+        return look(view -> view.untimed().toList());
     }
 
     /**
@@ -157,11 +156,18 @@ final class OwnAuction {
      */
     void date(List<Word> words, Survey.Reading reading, Caller caller) {
         // A listing that has a successor does not show all that has been said.
-        if (present().equals(this)) {
-            words.stream()
-                    .filter(Word::isUntimed)
-                    .collect(Collectors.groupingBy(word -> word.listing))
-                    .forEach((listing, some) -> date(listing, some, reading, caller));
+        try {
+            for (int left = untimed().size(); left > 0 && present().equals(this); left--) {
+                Optional<Words> listing = look(view -> drafts(view, words, reading, caller).stream()
+                        .findFirst()
+                        .map(Draft::listing));
+                if (listing.isEmpty()
+                        || date(listing.get(), words, reading, caller).isEmpty()) {
+                    return;
+                }
+            }
+        } catch (UncheckedIOException _) {
+            // The words stay undated, and so unconfirmed. Throwing would say that they were never stored.
         }
     }
 
@@ -215,39 +221,25 @@ final class OwnAuction {
                 .map(held -> Funds.capped(held.cents()));
     }
 
-    private void date(Words listing, List<Word> words, Survey.Reading reading, Caller caller) {
-        if (look(view -> drafts(view, words, reading, caller).isEmpty())) {
-            return;
-        }
+    private List<Word> date(Words listing, List<Word> words, Survey.Reading reading, Caller caller) {
         Stores.Store home = trader.stores.of(listing.auction());
-        sender.collect();
-        try {
-            var _ = home.write(() -> {
-                View view = view();
-                List<Draft> drafts = drafts(view, words, reading, caller);
-                return view.key().flatMap(trader.keys::find).stream()
-                        .flatMap(key -> trader
-                                .sealing(listing.auction())
-                                .seal(drafts, key, listing.terms().orElseThrow(), trader.writeOnly)
-                                .stream())
-                        .map(home::add)
-                        .toList();
-            });
-        } catch (UncheckedIOException _) {
-            // The words stay undated, and so unconfirmed. Throwing would say that they were never stored.
-        }
+        return home.write(() -> {
+            View view = view();
+            List<Draft> drafts = drafts(view, words, reading, caller).stream()
+                    .filter(draft -> draft.listing().equals(listing))
+                    .toList();
+            return view.key().flatMap(trader.keys::find).stream()
+                    .flatMap(key -> trader
+                            .sealing(listing.auction())
+                            .seal(drafts, key, listing.terms().orElseThrow(), trader.writeOnly)
+                            .stream())
+                    .map(home::add)
+                    .toList();
+        });
     }
 
     private List<Draft> drafts(View view, List<Word> words, Survey.Reading reading, Caller caller) {
-        Dating dating = new Dating(view, timing(view, reading, caller), centsBesideDeposits());
-        return words.stream()
-                .filter(word -> word.listing.in(word.slot).isPresent())
-                .flatMap(word -> dating.follow(word).stream())
-                .toList();
-    }
-
-    private static Stream<Word> untimed(View view) {
-        return view.listings().stream().flatMap(listing -> listing.untimed().stream());
+        return new Dating(view, timing(view, reading, caller), centsBesideDeposits()).next(words);
     }
 
     private Timing timing(View view, Survey.Reading reading, Caller caller) {

@@ -33,7 +33,7 @@ final class Placing {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** @param deposit empty for any */
-    private record Said(Ask amount, long mark, Optional<Money> deposit) {}
+    private record Said(Ask amount, long name, Optional<Money> deposit) {}
 
     private record Twins(Ask amount, String reference) {}
 
@@ -67,7 +67,8 @@ final class Placing {
         private final Set<Map.Entry<Twins, LineView>> matched = new HashSet<>();
         private final Map<Twins, Integer> rowsWith = new HashMap<>();
         private final Map<Twins, Integer> nextTwin = new HashMap<>();
-        private final Map<String, Ask> amountByReference = new HashMap<>();
+        private final Map<Twins, Integer> nextMark = new HashMap<>();
+
         private final Map<Long, Word> wantedByMark = new HashMap<>();
         private final Set<Said> takenBack = new HashSet<>();
         private boolean unreadableTakenBack;
@@ -81,7 +82,8 @@ final class Placing {
                     if (word.amount.isPresent()) {
                         for (Optional<Money> deposit : List.of(Optional.of(word.deposit), Optional.<Money>empty())) {
                             everSaid.computeIfAbsent(
-                                            new Said(word.amount.get(), word.mark, deposit), _ -> new LinkedHashSet<>())
+                                            new Said(word.amount.get(), word.name(), deposit),
+                                            _ -> new LinkedHashSet<>())
                                     .add(line);
                         }
                     }
@@ -109,7 +111,7 @@ final class Placing {
                             || !(word.equals(words.getFirst())
                                     || (word.amount.isPresent() && word.amount.equals(words.getFirst().amount)))) {
                         unreadableTakenBack |= word.amount.isEmpty() && !word.isWithdrawal();
-                        word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.mark, Optional.empty())));
+                        word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.name(), Optional.empty())));
                     }
                 }
             }
@@ -156,7 +158,8 @@ final class Placing {
                         row,
                         line,
                         List.of(),
-                        others.withItsAmount(wish, line).stream().toList());
+                        others.withItsAmount(wish, line).or(() -> others.leftStanding(wish, line)).stream()
+                                .toList());
             }
         }
 
@@ -324,19 +327,21 @@ final class Placing {
         }
 
         private boolean sharesReference(Wish wish, boolean firstIsFree) {
-            Optional<Ask> other = marks(wish).stream()
+            Optional<Word> other = marks(wish).stream()
                     .map(wantedByMark::get)
-                    .filter(top -> top != null && !(firstIsFree && top.id.line().equals(Line.FIRST)))
-                    .flatMap(top -> top.amount.stream())
-                    .findFirst()
-                    .or(() -> Optional.ofNullable(amountByReference.putIfAbsent(wish.reference(), wish.ask())))
-                    .filter(amount -> !wish.reference().isEmpty() && !amount.equals(wish.ask()));
-            other.ifPresent(amount -> planner.mistake(
+                    .filter(top -> top != null
+                            && top.isNamed()
+                            && !(firstIsFree && top.id.line().equals(Line.FIRST)))
+                    .filter(top -> !top.amount.equals(Optional.of(wish.ask())))
+                    .findFirst();
+            other.ifPresent(bid -> planner.mistake(
                     wish.row(),
                     wish.mistake(
                             "reference",
-                            "the bid of %s on this lot has the same reference: replace that bid, or give a new reference"
-                                    .formatted(amount))));
+                            "the bid%s on this lot has the same reference: replace that bid, or give a new reference"
+                                    .formatted(bid.amount
+                                            .map(amount -> " of " + amount)
+                                            .orElse("")))));
             return other.isPresent();
         }
 
@@ -355,10 +360,30 @@ final class Placing {
             }
         }
 
+        /** Machines that are given the same words agree on it, so the bid stands once whichever lines they give it. */
+        private long newMark(Wish wish) {
+            if (!wish.reference().isEmpty() || !view.hasMarks()) {
+                return planner.mark(lot, wish.reference());
+            } else if (planner.setting.writeOnly()) {
+                return Planner.randomMark();
+            }
+            while (true) {
+                int twin = nextMark.merge(twins(wish), 1, Integer::sum) - 1;
+                long mark = view.unnamedMark(wish, twin);
+                if (view.lastWith(lot, mark).isEmpty()) {
+                    return mark;
+                }
+            }
+        }
+
         private void seal(int row, LineView line, List<OwnBid> beside, List<Slip> known) {
             Wish wish = wishes.get(row);
             Ask amount = wish.ask();
-            // The row has had its turn at a line, so the others take those that a machine which knows less gives them.
+            Optional<Word> namesake =
+                    planner.namesake(wish).or(() -> line.top().filter(top -> says(top, wish) && !wish.isNamedByLine()));
+            long mark = namesake.map(bid -> bid.mark).orElseGet(() -> newMark(wish));
+            // The row has had its turn at a line and a mark, so the others take those that a machine which knows less
+            // gives them.
             if ((wasTakenBack(wish) || isChangedUnsent(line, wish)) && !hasHad(line, wish)) {
                 Step step =
                         Planner.step(Action.PLACE, line, wish.reference(), Optional.of(amount), Money.ZERO, List.of());
@@ -381,9 +406,9 @@ final class Placing {
                                 "amount",
                                 "this bid has also had another row's amount: keep one of them, or give this one a new reference"));
             }
-            Optional<Word> namesake = planner.namesake(wish);
-            String reference = namesake.map(view::reference).orElse(wish.reference());
-            long mark = namesake.map(bid -> bid.mark).orElseGet(() -> planner.mark(lot, reference));
+            String reference = namesake.filter(_ -> wish.isNamedByLine())
+                    .map(view::reference)
+                    .orElse(wish.reference());
             planner.say(line, Optional.of(amount), deposit.get(), mark, reference, Reach.NOTHING, rowsLike(wish));
             Step step = Planner.step(Action.PLACE, line, reference, Optional.of(amount), deposit.get(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
@@ -407,7 +432,7 @@ final class Placing {
 
         private boolean says(Word word, Wish wish) {
             return word.amount.equals(Optional.of(wish.ask()))
-                    && (wish.isNamedByLine() || marks(wish).contains(word.mark));
+                    && (wish.isNamedByLine() || marks(wish).contains(word.name()));
         }
 
         private Set<Long> marks(Wish wish) {

@@ -7,10 +7,12 @@ import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,6 +66,8 @@ final class Planner {
     /** A deposit no more than a twentieth above its amount gives the amount away. */
     private static final int TELLING_MARGIN = 20;
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     final Setting setting;
     final View view;
     final Consent consent;
@@ -79,7 +83,7 @@ final class Planner {
     private final Set<Money> flatDeposits = new HashSet<>();
 
     // By lot, of the request's rows.
-    private final Map<String, List<String>> givenReferences = new HashMap<>();
+    private final Map<String, Set<String>> givenReferences = new HashMap<>();
     private final Map<String, Set<Long>> givenMarks = new ConcurrentHashMap<>();
 
     private final boolean together;
@@ -107,10 +111,18 @@ final class Planner {
                     .outdated(planner.steps)
                     .forEach(why -> planner.mistake(Optional.empty(), why));
         }
+        // What only goes along must not stop a request that needs no funds itself.
+        boolean needsFunds = planner.together
+                || planner.view
+                                .present()
+                                .holdings()
+                                .rise(planner.drafts.values(), false)
+                                .signum()
+                        > 0;
         if (!planner.together) {
             new Carrying(planner).takeAlong(planner.steps);
         }
-        planner.checkFunds();
+        planner.checkFunds(needsFunds);
         return planner.planned();
     }
 
@@ -159,14 +171,14 @@ final class Planner {
      */
     void say(LineView line, Optional<Ask> amount, Money deposit, long mark, String reference, Reach reach, int twins) {
         Timing timing = setting.timing();
+        Optional<Word> ofItsBid = view.lastWith(line.id().lot(), mark).filter(_ -> reach != Reach.ITS_LOT);
         Stream<Word> rivals = reach == Reach.ITS_LOT
                 ? view.on(line.id().lot()).stream().flatMap(other -> other.top().stream())
-                : Stream.empty();
+                : ofItsBid.stream();
         Map<Timing.Order, List<Word>> byOrder =
                 Stream.concat(line.highest().stream(), rivals).collect(Collectors.groupingBy(timing::orderOf));
-        if (line.highest()
-                .filter(byOrder.getOrDefault(Timing.Order.LATER, List.of())::contains)
-                .isPresent()) {
+        if (Stream.concat(line.highest().stream(), ofItsBid.stream())
+                .anyMatch(byOrder.getOrDefault(Timing.Order.LATER, List.of())::contains)) {
             return;
         }
         if (byOrder.containsKey(Timing.Order.UNKNOWN)) {
@@ -175,15 +187,20 @@ final class Planner {
                     "the bid on %s was changed, and it cannot be told whether before this or after, since this was held up or the machine slept: give it again if you still mean it"
                             .formatted(line.id().lot()));
         }
-        Scope scope = scope(line, reach);
+        Scope scope = scope(line, ofItsBid, reach);
+        boolean isByMark = view.hasMarks() && amount.isEmpty() && mark != Entries.NO_MARK && scope.equals(Scope.LINE);
         boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
         Optional<Unread> unread = Optional.of(new Unread(timing.estimateNs(), reach, isSure ? 0 : twins))
                 .filter(_ -> !isSure || !timing.isDated());
-        Revision least =
-                isSure || scope instanceof Scope.Conditional ? timing.revision() : new Revision(Revision.LEAST);
+        Revision least = isSure || isByMark || scope instanceof Scope.Conditional
+                ? timing.revision()
+                : new Revision(Revision.LEAST);
         Revision revision = above(byOrder.getOrDefault(Timing.Order.EARLIER, List.of()).stream(), least);
         said.add(line.id());
-        if (reach != Reach.ITS_LOT && line.id().line().number().isEmpty() && line.isWanted()) {
+        if (!view.hasMarks()
+                && reach != Reach.ITS_LOT
+                && line.id().line().number().isEmpty()
+                && line.isWanted()) {
             guard(line.id().lot());
         }
         drafts.put(
@@ -196,16 +213,22 @@ final class Planner {
                         deposit,
                         reference,
                         new Origin(timing.given(), unread),
-                        scope,
+                        isByMark ? Scope.byMark(revision) : scope,
                         Optional.empty()));
     }
 
     /** A change with no read takes its earliest date at once, and leaves it to the tally whether its bid is still there. */
-    private Scope scope(LineView line, Reach reach) {
+    private Scope scope(LineView line, Optional<Word> ofItsBid, Reach reach) {
         Timing timing = setting.timing();
         if (reach == Reach.ITS_LOT || reach == Reach.ITS_LINE || timing.read()) {
             return reach == Reach.ITS_LOT ? Scope.SWEEP : Scope.LINE;
-        } else if (line.top().map(Word::scope).orElse(Scope.LINE) instanceof Scope.Conditional unchecked) {
+        }
+        Scope below = Stream.concat(line.top().stream(), ofItsBid.stream())
+                .filter(word -> word.mayLapse() || word.isUntimed())
+                .map(Word::scope)
+                .findFirst()
+                .orElse(Scope.LINE);
+        if (below instanceof Scope.Conditional unchecked) {
             return new Scope.Conditional(unchecked.seen(), unchecked.isSuccessor() || reach == Reach.NOTHING);
         }
         long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
@@ -219,10 +242,10 @@ final class Planner {
     }
 
     /**
-     * Goes with every change of a further bid. A machine that has missed that bid may send the same words as a sole one,
+     * Goes with every change of a further bid, where marks name no bids. A machine that has missed that bid may send the same words as a sole one,
      * with no read. This withdrawal of line 1 overrides that, and is too low to override any bid that has its date.
      */
-    void guard(String lot) {
+    private void guard(String lot) {
         LineView first = view.line(new LineId(lot, Line.FIRST));
         if (!first.isLive()) {
             Revision revision = above(first.highest().stream(), new Revision(Revision.LEAST));
@@ -230,10 +253,12 @@ final class Planner {
         }
     }
 
-    /** Whether the plan gives the line a word that does not sweep. */
-    boolean buries(LineView line) {
-        Draft draft = drafts.get(line.id());
-        return draft != null && !draft.scope().equals(Scope.SWEEP);
+    /** Whether the plan gives the withdrawal's line a word that does not do its work. */
+    boolean buries(Word withdrawal) {
+        Draft draft = drafts.get(withdrawal.id);
+        return draft != null
+                && !draft.scope().equals(Scope.SWEEP)
+                && (withdrawal.sweeps() || draft.mark() != withdrawal.mark);
     }
 
     boolean hasSaid(LineView line) {
@@ -252,11 +277,17 @@ final class Planner {
     }
 
     long mark(String lot, String reference) {
-        return setting.secrets().mark(setting.terms().position(lot), reference);
+        return view.mark(lot, reference)
+                .orElseGet(() -> setting.secrets().mark(setting.terms().position(lot), reference));
+    }
+
+    /** For a bid with no reference, if validators and the key must learn nothing of its amount from it. */
+    static long randomMark() {
+        return KeySecrets.unnamedMark(RANDOM.nextLong());
     }
 
     /**
-     * The bid whose reference a row keeps. A list lacks the references that only another folder has, so a row with a line and no
+     * The bid whose mark a row keeps. A list lacks the references that only another folder has, so a row with a line and no
      * reference leaves that line's as it is, unless one of the lot's rows takes it.
      */
     Optional<Word> namesake(Wish wish) {
@@ -264,14 +295,14 @@ final class Planner {
                 .filter(Wish::isNamedByLine)
                 .flatMap(_ -> view.line(new LineId(wish.lot(), Line.parse(wish.line())))
                         .top())
-                .filter(top -> !top.isWithdrawal() && top.mark != Entries.NO_MARK)
+                .filter(top -> !top.isWithdrawal())
                 .filter(top -> !givenMarks
                         .computeIfAbsent(wish.lot(), this::givenMarks)
                         .contains(top.mark));
     }
 
     private Set<Long> givenMarks(String lot) {
-        return givenReferences.getOrDefault(lot, List.of()).stream()
+        return givenReferences.getOrDefault(lot, Set.of()).stream()
                 .flatMap(reference -> view.marks(lot, reference).stream())
                 .collect(Collectors.toSet());
     }
@@ -319,20 +350,27 @@ final class Planner {
                     .or(() -> setting.terms()
                             .misfit(wish.lot(), wish.quantity())
                             .map(why -> wish.mistake("quantity", why)))
-                    .or(() -> needless(wish.deposit()).map(why -> wish.mistake("deposit", why)));
+                    .or(() -> needless(wish.deposit()).map(why -> wish.mistake("deposit", why)))
+                    .or(() -> claimReference(wish));
             if (problem.isPresent()) {
                 mistake(wish.row(), problem.get());
             } else {
                 noteDeposit(wish.lot(), wish.ask(), wish.deposit());
                 byLot.computeIfAbsent(wish.lot(), _ -> new ArrayList<>()).add(row);
-                if (!wish.reference().isEmpty()) {
-                    givenReferences
-                            .computeIfAbsent(wish.lot(), _ -> new ArrayList<>())
-                            .add(wish.reference());
-                }
             }
         }
         return byLot;
+    }
+
+    /** The mistake, if an earlier row has it. A reference names one bid. */
+    private Optional<String> claimReference(Wish wish) {
+        boolean isFree = wish.reference().isEmpty()
+                || givenReferences
+                        .computeIfAbsent(wish.lot(), _ -> new HashSet<>())
+                        .add(wish.reference());
+        return isFree
+                ? Optional.empty()
+                : Optional.of(wish.mistake("reference", "another bid on this lot has the same reference"));
     }
 
     /** The deposit that a row is sealed with. It is empty, and the plan has a mistake, if there is none that covers it. */
@@ -432,7 +470,7 @@ final class Planner {
         return deposit.cents() - cents <= cents / TELLING_MARGIN;
     }
 
-    private void checkFunds() {
+    private void checkFunds(boolean needsFunds) {
         if (!view.isOpen()) {
             return;
         }
@@ -445,7 +483,7 @@ final class Planner {
                 : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
         Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
-        funds.lack(rise, hasLimit).ifPresent(lack -> mistake(Optional.empty(), lack));
+        funds.lack(rise, hasLimit).filter(_ -> needsFunds).ifPresent(lack -> mistake(Optional.empty(), lack));
         if (hasLimit && (together || drafts.keySet().containsAll(held.unknown()))) {
             exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));
         }

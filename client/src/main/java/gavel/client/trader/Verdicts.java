@@ -7,6 +7,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Line;
 import gavel.protocol.ledger.Stage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +72,7 @@ final class Verdicts {
 
         this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toCollection(HashSet::new));
         Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> {
-            List<Word> seals = Dating.sealsOf(view, word);
+            List<Word> seals = Instruction.sealsOf(view, word);
             Word last = seals.getFirst();
             words.put(word.id, last);
             seals.stream().skip(1).filter(seal -> !seal.isUntimed()).forEach(further::add);
@@ -168,20 +169,16 @@ final class Verdicts {
         List<Word> unseen = view.line(word.id)
                 .below(word)
                 .takeWhile(old -> !step.latest().equals(Optional.of(old.slot)))
+                // What an earlier instruction of this folder's has overridden is not this one's doing.
+                .takeWhile(old -> old.hasOriginOf(word) || !old.wasSeenWhenSealed())
                 .filter(old -> old.isProven() && !old.hasOriginOf(word) && old.mark != Word.GUARD)
                 .toList();
         LineView line = view.line(word.id);
-        boolean wereWithdrawn = line.below(word)
-                .filter(old -> step.latest().equals(Optional.of(old.slot)))
-                .limit(1)
-                .anyMatch(seen -> seen.isUntimed()
-                        && seen.isWithdrawal()
-                        && unseen.stream().allMatch(old -> !old.isWithdrawal() && line.continues(seen, old)));
         // A plan is not shown the sweeps above a withdrawn line, and they ended nothing there.
         boolean wasEmpty = unseen.stream().allMatch(Word::sweeps)
                 && line.below(word)
                         .anyMatch(seen -> seen.isWithdrawal() && step.latest().equals(Optional.of(seen.slot)));
-        if (unseen.isEmpty() || wasEmpty || wereWithdrawn || unseen.getFirst().saysTheSame(word)) {
+        if (unseen.isEmpty() || wasEmpty || unseen.getFirst().saysTheSame(word)) {
             return Optional.empty();
         }
         boolean another = step.action() == Action.PLACE
@@ -212,7 +209,7 @@ final class Verdicts {
         Judged judged = judge(row, line, word);
         Verdict verdict = judged.verdict();
         Optional<Word> bid = switch (step.action()) {
-            case WITHDRAW -> line.shown();
+            case WITHDRAW -> own.filter(view::isByMark).map(this::bidOf).orElseGet(line::shown);
             case PASS_OVER ->
                 line.all().stream()
                         .filter(it -> it.amount.isPresent() && it.amount.equals(step.ask()))
@@ -234,14 +231,24 @@ final class Verdicts {
         return new Outcome.Row(
                 step,
                 verdict,
-                bid.map(line::bid).map(it -> it.answering(step.reference(), verdict == Verdict.UNCONFIRMED)),
+                bid.map(it -> view.line(it.id).bid(it))
+                        .map(it -> it.answering(step.reference(), verdict == Verdict.UNCONFIRMED)),
                 judged.why());
+    }
+
+    /** The bid that a withdrawal by mark is about, on whichever line, and as a list shows it. */
+    private Optional<Word> bidOf(Word withdrawal) {
+        return view.ofBid(withdrawal)
+                .filter(bid -> !bid.isWithdrawal())
+                .max(Comparator.comparing((Word bid) -> view.counts(bid) && bid.isProven())
+                        .thenComparing(view.order()));
     }
 
     /** The retry of a change is judged by its first try, if that counts and the retry was refused, as at the close. */
     private static Word orFirstTry(LineView line, Word word) {
         return line.firm()
-                .filter(firm -> (word.hasFailed() || word.isConditionalWithdrawal()) && firm.saysTheSame(word))
+                .filter(firm ->
+                        (word.hasFailed() || (word.isWithdrawal() && word.mayLapse())) && firm.saysTheSame(word))
                 .filter(firm ->
                         firm.hasOriginOf(word) || line.below(firm).findAny().isPresent())
                 .orElse(word);
@@ -284,7 +291,7 @@ final class Verdicts {
 
     /** A higher word that says the same is no override: two machines may have been given one file. */
     private Judged whyNot(LineView line, Word word) {
-        List<Word> since = line.downTo(word);
+        List<Word> since = view.isAside(word) ? List.of(word) : line.downTo(word);
         if (view.isVoid(word)) {
             return new Judged(Verdict.REFUSED, view.whyVoid(word));
         } else if (!view.counts(word)) {
@@ -327,7 +334,8 @@ final class Verdicts {
     }
 
     private boolean lacksDate(LineView line, Word word) {
-        return isUndated(word) && line.firm().filter(Word::isUntimed).isPresent();
+        return isUndated(word)
+                && (view.isAside(word) || line.firm().filter(Word::isUntimed).isPresent());
     }
 
     /** Whether this request gave it without the time, so that the same request would date it. */

@@ -9,6 +9,7 @@ import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -232,29 +233,66 @@ final class View {
                         .findFirst());
     }
 
-    /** Whether another sweep does this one's work, and has its receipt or is this folder's to send. */
-    boolean hasSweepFor(Word sweep) {
+    /** Whether it is a withdrawal that ends its bid on any line, and no other bid. */
+    boolean isByMark(Word word) {
+        return hasMarks() && Scope.isByMark(word.scope(), word.source().isWithdrawal(), word.sealedMark);
+    }
+
+    /** Whether it is such a withdrawal, and another bid has its line. */
+    boolean isAside(Word word) {
+        return isByMark(word) && !line(word.id).all().contains(word.source());
+    }
+
+    /** Whether it is a withdrawal that reaches beyond its line. */
+    boolean isWide(Word word) {
+        return word.sweeps() || isByMark(word);
+    }
+
+    Stream<Word> wideWithdrawals(String lot) {
+        return listings.stream().flatMap(listing -> listing.lines().words(lot)).filter(this::isWide);
+    }
+
+    /** Whether another word does this wide withdrawal's work, and has its receipt or is this folder's to send. */
+    boolean hasHeir(Word wide) {
         Comparator<Word> copiesLast = Comparator.<Word, Precedence>comparing(word -> word.precedence.date())
                 .thenComparingInt(word -> -age(word))
                 .thenComparing(word -> word.id.line());
-        return listings.stream()
-                .flatMap(listing -> listing.lines().sweeps(sweep.id.lot()))
-                .filter(other -> copiesLast.compare(other, sweep) > 0 && counts(other) && !isVoid(other))
+        Stream<Word> others = Stream.concat(
+                listings.stream().flatMap(listing -> listing.lines().sweeps(wide.id.lot())),
+                withMark(wide.id.lot(), wide.mark).filter(other -> !wide.sweeps() && !other.mayLapse()));
+        return others.filter(other -> copiesLast.compare(other, wide) > 0 && counts(other) && !isVoid(other))
                 .anyMatch(other ->
-                        other.isProven() || (other.isOwn() && (!other.hasFailed() || other.hasOriginOf(sweep))));
+                        other.isProven() || (other.isOwn() && (!other.hasFailed() || other.hasOriginOf(wide))));
     }
 
-    /** This folder's last changes that have lapsed, but for withdrawals whose work another of its own has done. */
-    Stream<Word> lapsed() {
-        return present()
-                .lines()
-                .lapsed()
-                .filter(Word::isOwn)
-                .filter(change -> !change.isWithdrawal()
-                        || line(change.id)
-                                .top()
-                                .filter(top -> top.isOwn() && top.isWithdrawal())
-                                .isEmpty());
+    /** This folder's words that lack their dates. */
+    Stream<Word> untimed() {
+        return listings.stream().flatMap(listing -> List.copyOf(listing.untimed()).stream());
+    }
+
+    /** Its instruction's place among this folder's, which is higher for a later one. It is 0 for another folder's. */
+    long turn(Word word) {
+        for (int i = 0; i < listings.size(); i++) {
+            if (listings.get(i).turn(word) > 0) {
+                return (long) i << Integer.SIZE | listings.get(i).turn(word);
+            }
+        }
+        return 0;
+    }
+
+    /** What this folder has sealed for the line, lapsed changes too, but for the rows of books. */
+    Stream<Word> sealedOn(LineId id) {
+        return listings.stream()
+                .flatMap(listing -> listing.lines().withLapsed(id).stream())
+                .filter(word -> word.id.equals(id) && word.wasSeenWhenSealed() && !isVoid(word));
+    }
+
+    /** Whether it is a conditional change that the tally would leave out. */
+    boolean hasLapsed(Word word) {
+        return word.scope() instanceof Scope.Conditional
+                && !isByMark(word)
+                && !isVoid(word)
+                && !line(word.id).all().contains(word);
     }
 
     /** The lines that have only void words. */
@@ -293,11 +331,47 @@ final class View {
 
     /** The lot's words with this reference, the void ones too. */
     List<Word> named(String lot, String reference) {
-        Map<Long, List<Word>> marked =
-                byMark.computeIfAbsent(lot, _ -> wordsOn(lot).collect(Collectors.groupingBy(word -> word.mark)));
         return marks(lot, reference).stream()
-                .flatMap(mark -> marked.getOrDefault(mark, List.of()).stream())
+                .flatMap(mark -> withMark(lot, mark))
                 .toList();
+    }
+
+    /** The words on any line that are about the word's bid. There are none for one with no mark. */
+    Stream<Word> ofBid(Word word) {
+        return marksOf(word).stream()
+                .filter(mark -> mark != Entries.NO_MARK)
+                .flatMap(mark -> withMark(word.id.lot(), mark))
+                .filter(other -> !isVoid(other));
+    }
+
+    boolean isOneBid(Word word, Word other) {
+        return word.mark == other.mark || marksOf(word).contains(other.mark);
+    }
+
+    /** What a new word with this mark must be above, on whichever line it goes. */
+    Optional<Word> lastWith(String lot, long mark) {
+        return mark == Entries.NO_MARK
+                ? Optional.empty()
+                : withMark(lot, mark).filter(word -> !isVoid(word)).max(order);
+    }
+
+    private Set<Long> marksOf(Word word) {
+        Set<Long> marks = new HashSet<>(Set.of(word.mark));
+        if (listings.size() > 1 && word.isNamed() && !word.reference.isEmpty()) {
+            marks.addAll(marks(word.id.lot(), word.reference));
+        }
+        return marks;
+    }
+
+    private Stream<Word> withMark(String lot, long mark) {
+        return byMark
+                .computeIfAbsent(
+                        lot,
+                        _ -> Stream.concat(wordsOn(lot), wideWithdrawals(lot))
+                                .distinct()
+                                .collect(Collectors.groupingBy(word -> word.mark)))
+                .getOrDefault(mark, List.of())
+                .stream();
     }
 
     /** Whether it is a bid, and its line's last word. */
@@ -337,7 +411,7 @@ final class View {
 
     /** Empty if it has none, or only another folder has the text. */
     String reference(Word word) {
-        return word.reference.isEmpty() && word.mark != Entries.NO_MARK
+        return word.reference.isEmpty() && word.isNamed()
                 ? names(word.id.lot()).references().getOrDefault(word.mark, "")
                 : word.reference;
     }
@@ -351,13 +425,37 @@ final class View {
         return marks;
     }
 
-    /** It is the first listing's that had the lot, so that machines on either side of a postponement agree on it. */
+    /** The one of those that a new word gets, if the folder has the key: that of the reference's last word, or else the first. */
+    Optional<Long> mark(String lot, String reference) {
+        List<Word> used = listings.size() == 1 || reference.isEmpty() ? List.of() : named(lot, reference);
+        return used.stream()
+                .filter(word -> !isVoid(word))
+                .max(order)
+                .map(word -> word.mark)
+                .or(() -> firstSecrets(lot)
+                        .map(first -> first.secrets().mark(first.terms().position(lot), reference)));
+    }
+
+    /** Those of the first listing that had the lot, so that machines on either side of a postponement agree on lines and marks. */
+    private Optional<Secrets> firstSecrets(String lot) {
+        return secrets.stream()
+                .filter(it ->
+                        key.equals(Optional.of(it.key())) && it.terms().lot(lot).isPresent())
+                .findFirst();
+    }
+
+    long unnamedMark(Wish wish, int twin) {
+        Secrets first = firstSecrets(wish.lot()).orElseThrow();
+        return first.secrets()
+                .unnamedMark(
+                        first.terms().position(wish.lot()),
+                        wish.amount(),
+                        wish.ask().mw(),
+                        twin);
+    }
+
     Line furtherLine(Wish wish, int twin) {
-        Secrets first = secrets.stream()
-                .filter(it -> key.equals(Optional.of(it.key()))
-                        && it.terms().lot(wish.lot()).isPresent())
-                .findFirst()
-                .orElseThrow();
+        Secrets first = firstSecrets(wish.lot()).orElseThrow();
         int lot = first.terms().position(wish.lot());
         return wish.quantity()
                 .map(mw -> first.secrets().furtherLine(lot, wish.amount(), mw, wish.reference(), twin))
@@ -396,7 +494,7 @@ final class View {
         return names.computeIfAbsent(name, _ -> {
             Names lot = new Names(new HashMap<>(), new HashMap<>());
             for (Word word : wordsOn(name).toList()) {
-                if (word.mark != Entries.NO_MARK && !word.reference.isEmpty()) {
+                if (word.isNamed() && !word.reference.isEmpty()) {
                     lot.references().put(word.mark, word.reference);
                     lot.marks()
                             .computeIfAbsent(word.reference, _ -> new HashSet<>())

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
@@ -90,10 +91,6 @@ final class Word {
         return precedence.withdrawal() || isCommit();
     }
 
-    boolean isConditionalWithdrawal() {
-        return isWithdrawal() && scope() instanceof Scope.Conditional;
-    }
-
     /** Whether it is a {@link Scope#byMark withdrawal by mark}, in a listing that knows those. */
     boolean isByMark() {
         return listing.lines().hasMarks() && Scope.isByMark(scope(), entry.isWithdrawal(0), sealedMark);
@@ -162,9 +159,10 @@ final class Word {
         return origin().unread().filter(unread -> unread.reach() == reach).isPresent();
     }
 
-    /** A further bid is not sent before a read, because it may have been placed, and withdrawn, on another line. */
+    /** Where marks name no bids, a further one is not sent before a read. It may have been placed, and withdrawn, on another line. */
     boolean isHeldBack() {
-        return !id.line().equals(Line.FIRST)
+        return !listing.lines().hasMarks()
+                && !id.line().equals(Line.FIRST)
                 && origin().unread().filter(unread -> unread.twins() > 0).isPresent();
     }
 
@@ -226,6 +224,21 @@ final class Word {
     boolean hasOriginOf(Word other) {
         return !origin().equals(Origin.ELSEWHERE)
                 && origin().given().equals(other.origin().given());
+    }
+
+    /** Whether its bid has a reference, though only another folder may have the text. */
+    boolean isNamed() {
+        return mark != GUARD && KeySecrets.isOfAReference(mark);
+    }
+
+    /** The mark of its reference. All bids that have none share that of the empty text. */
+    long name() {
+        return isNamed() ? mark : Entries.NO_MARK;
+    }
+
+    /** Whether both are known to have one amount and reference. */
+    boolean hasWordsOf(Word other) {
+        return amount.isPresent() && amount.equals(other.amount) && name() == other.name();
     }
 
     boolean saysTheSame(Word other) {

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.Moment;
 import gavel.client.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
@@ -47,6 +48,7 @@ final class Words {
     private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
     private final Set<Word> untimed = new LinkedHashSet<>();
+    private final Map<Moment, Integer> turns = new HashMap<>();
     private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private final Set<String> withdrawnLots = new HashSet<>();
@@ -219,15 +221,24 @@ final class Words {
         return unproven;
     }
 
-    /**
-     * Those that lack their date, unless this folder has sealed a higher one on their line. A conditional withdrawal stays beneath
-     * its repeat, which lapses if the first is taken.
-     */
+    /** Those that lack their date, unless this folder has sealed them again, or a later word of the same kind that does their work. */
     Collection<Word> untimed() {
         untimed.removeIf(word -> lines.withLapsed(word.id).stream()
-                .filter(other -> !(word.isConditionalWithdrawal() && other.isConditionalWithdrawal()))
-                .anyMatch(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence)));
+                .filter(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence))
+                .filter(other -> other.id.equals(word.id) && other.sealedMark == word.sealedMark)
+                .anyMatch(other -> other.hasOriginOf(word)
+                        || (word.isWithdrawal()
+                                ? !other.isUntimed() && turn(other) > turn(word) && (other.sweeps() || !word.sweeps())
+                                : turn(other) > turn(word))));
         return untimed;
+    }
+
+    /** Where its instruction comes among those that the folder has stored here, from 1. It is 0 for any other. */
+    int turn(Word word) {
+        Word own = word.isCommit()
+                ? word.listing.sets.membersOf(word.slot).stream().findFirst().orElse(word)
+                : word;
+        return turns.getOrDefault(own.origin().given(), 0);
     }
 
     /** Those that were found while the folder lacked their key. */
@@ -317,6 +328,9 @@ final class Words {
         Word word = add(sealed.entry(), sealed.lot(), sealed.amount());
         word.sealed = Optional.of(sealed);
         name(word, sealed.reference());
+        if (!sealed.origin().equals(Origin.ELSEWHERE)) {
+            turns.putIfAbsent(sealed.origin().given(), turns.size() + 1);
+        }
         if (word.isUntimed()) {
             untimed.add(word);
             hasHadUntimed = true;
@@ -384,7 +398,7 @@ final class Words {
 
     private void name(Word word, String reference) {
         word.reference = word.reference.isEmpty() ? reference : word.reference;
-        if (word.mark != Entries.NO_MARK && word.mark != Word.GUARD) {
+        if (word.isNamed()) {
             lotsByReference
                     .computeIfAbsent(word.reference, _ -> new HashSet<>(2))
                     .add(word.id.lot());

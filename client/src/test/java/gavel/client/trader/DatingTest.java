@@ -12,20 +12,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Reason;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What comes of instructions that the main machine gives without a read, after it has bid 100 on north. */
+@ParameterizedClass
+@EnumSource(Edition.class)
 class DatingTest {
-    private final PaperAuction auction = new PaperAuction();
-    private final Machine main = auction.machine();
-    private final Machine other = auction.machine();
+    private final PaperAuction auction;
+    private final Machine main;
+    private final Machine other;
+
+    DatingTest(Edition rules) {
+        auction = new PaperAuction(rules);
+        main = auction.machine();
+        other = auction.machine();
+    }
 
     @BeforeEach
     void bid() {
@@ -99,7 +109,8 @@ class DatingTest {
         other.send(withdraw("a"));
         other.send(place(wish("north", 50, "b")));
         List<Verdict> verdicts = verdicts(main.send(Way.UNREAD, withdraw(name)));
-        assertThat(verdicts).containsExactly(name.equals("a") ? Verdict.OVERRIDDEN : Verdict.DONE);
+        assertThat(verdicts)
+                .containsExactly(name.equals("a") && auction.rules == Edition.V4 ? Verdict.OVERRIDDEN : Verdict.DONE);
         assertThat(auction.standing()).isEqualTo(name.equals("a") ? List.of("north 50") : List.of());
     }
 

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction ends no bid that the trader still wants. */
 class MisreadIntentTest {
@@ -32,7 +31,6 @@ class MisreadIntentTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a row fits any amount that its line has had", withExceptions = AssertionError.class)
     void aWithdrawalRowOfADroppedStepLeavesTheOtherStep() {
         main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
         main.send(new Request.Book(List.of(wish("north", 20, ""))));

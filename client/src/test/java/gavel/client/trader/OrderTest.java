@@ -9,18 +9,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two machines' instructions stands when the main one's clocks stray, or its answers are slow. A step takes a second. */
+@ParameterizedClass
+@EnumSource(Edition.class)
 class OrderTest {
-    private final PaperAuction auction = new PaperAuction();
-    private final Machine main = auction.machine();
-    private final Machine other = auction.machine();
+    private final PaperAuction auction;
+    private final Machine main;
+    private final Machine other;
+
+    OrderTest(Edition rules) {
+        auction = new PaperAuction(rules);
+        main = auction.machine();
+        other = auction.machine();
+    }
 
     @BeforeEach
     void bid() {

@@ -82,7 +82,7 @@ final class PaperAuction {
     private long closeNs = Long.MAX_VALUE;
     private int machines;
 
-    private final Edition rules;
+    final Edition rules;
 
     PaperAuction() {
         this(Edition.NEWEST);
@@ -358,7 +358,7 @@ final class PaperAuction {
                 View now = new View(
                         setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
                 all.stream()
-                        .flatMap(word -> Dating.sealsOf(now, word).stream())
+                        .flatMap(word -> Instruction.sealsOf(now, word).stream())
                         .filter(word -> now.counts(word) && !word.isHeldBack())
                         .map(word -> new Sent(present.auction(), word.entry))
                         .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
@@ -407,6 +407,10 @@ final class PaperAuction {
                 facts.put(id, new ArrayList<>(all));
             }
             restarted = false;
+            date();
+        }
+
+        private void date() {
             View view = view();
             Dating dating = new Dating(
                     view,
@@ -418,13 +422,15 @@ final class PaperAuction {
                             true),
                     BigInteger.valueOf(funds.cents())
                             .subtract(view.present().holdings().cents()));
-            for (Words listing : view.listings()) {
-                List<Draft> drafts = listing.untimed().stream()
-                        .flatMap(word -> dating.follow(word).stream())
-                        .toList();
+            List<Draft> drafts = dating.next(view.untimed().toList());
+            for (Draft draft : drafts) {
+                Words listing = draft.listing();
                 facts(listing.auction())
                         .addAll(new Sealing(CLUSTER, listing.auction(), 0, Prepared::signed)
-                                .seal(drafts, key, listing.terms().orElseThrow(), writeOnly));
+                                .seal(List.of(draft), key, listing.terms().orElseThrow(), writeOnly));
+            }
+            if (!drafts.isEmpty()) {
+                date();
             }
         }
 

@@ -84,8 +84,8 @@ class PlannerTest {
                         place(wish("west", 1, ""), wish("south", 501, ""), wish("east", 1, "a"), wish("east", 2, "a"))))
                 .satisfiesExactly(
                         it -> assertThat(it).contains("no lot west"),
-                        it -> assertThat(it).contains("above the deposit"),
-                        it -> assertThat(it).contains("same reference"));
+                        it -> assertThat(it).contains("same reference"),
+                        it -> assertThat(it).contains("above the deposit"));
     }
 
     @Test

@@ -11,19 +11,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.Edition;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the trader meant stands, though its machine could not read what came before. */
+@ParameterizedClass
+@EnumSource(Edition.class)
 class RemaindersTest {
-    private final PaperAuction auction = new PaperAuction();
-    private final Machine main = auction.machine();
-    private final Machine other = auction.machine();
+    private final PaperAuction auction;
+    private final Machine main;
+    private final Machine other;
+
+    RemaindersTest(Edition rules) {
+        auction = new PaperAuction(rules);
+        main = auction.machine();
+        other = auction.machine();
+    }
 
     @Test
     void anUnreadChangeInTheLastCallRevivesNoBid() {
@@ -296,7 +307,7 @@ class RemaindersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "'',north,UNREAD", "'',north,NEVER_READ"})
+    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "a,north,UNREAD", "a,north,NEVER_READ"})
     void soDoesThatOfAConfirmedBid(String reference, String name, Way way) {
         other.list();
         main.send(place(wish("north", 100, reference)), Slip.Kind.FURTHER);
@@ -309,6 +320,16 @@ class RemaindersTest {
         }
         assertThat(auction.standing()).containsExactly("north 50");
         assertThat(lapsed()).isEmpty();
+    }
+
+    @Test
+    void butWithNoReferenceABooksRowIsNotTakenForABidThatTheBookNeverSaw() {
+        other.list();
+        main.send(place("north", 100), Slip.Kind.FURTHER);
+        other.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 20, ""))));
+        assertThat(verdicts(main.send(Way.UNREAD, replace("north", 390)))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(auction.standing()).containsExactly("north 20");
+        assertThat(lapsed()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -422,7 +443,7 @@ class RemaindersTest {
                 .contains("stands in place of");
     }
 
-    private List<Word> lapsed() {
-        return Dating.lapsed(main.setting(Way.CONFIRMED).view()).toList();
+    private List<String> lapsed() {
+        return new Unfinished(main.setting(Way.CONFIRMED).view()).notes().toList();
     }
 }

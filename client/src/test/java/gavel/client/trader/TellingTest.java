@@ -49,7 +49,7 @@ class TellingTest {
         main.resend();
         assertThat(main.list()).containsExactly("north 100 withdrawn");
         assertThat(main.bids().getFirst().remark()).isEmpty();
-        assertThat(main.setting(Way.CONFIRMED).view().lapsed()).isEmpty();
+        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).notes()).isEmpty();
     }
 
     @Test

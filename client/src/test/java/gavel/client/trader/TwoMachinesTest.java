@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -23,11 +24,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What two machines of one trader can do to each other. Each history runs with every kind of second folder. */
+@ParameterizedClass
+@EnumSource(Edition.class)
 class TwoMachinesTest {
     enum Other {
         BARE_KEY,
@@ -35,8 +39,13 @@ class TwoMachinesTest {
         SAME_FOLDER
     }
 
-    private final PaperAuction auction = new PaperAuction();
-    private final Machine main = auction.machine();
+    private final PaperAuction auction;
+    private final Machine main;
+
+    TwoMachinesTest(Edition rules) {
+        auction = new PaperAuction(rules);
+        main = auction.machine();
+    }
 
     private Machine other(Other kind) {
         return switch (kind) {
@@ -348,12 +357,14 @@ class TwoMachinesTest {
         assertThat(auction.standing()).containsExactly("south 100", "south 110");
     }
 
-    @Test
-    void placingAgainAddsNoBidThatAnotherMachineCouldNotSeeBesideThatMachinesOwn() {
-        main.send(Way.HELD, place(wish("south", 190, "c")), Slip.Kind.FURTHER);
+    @ParameterizedTest
+    @ValueSource(strings = {"c", ""})
+    void placingAgainAddsNoBidThatAnotherMachineCouldNotSeeBesideThatMachinesOwn(String reference) {
+        main.send(Way.HELD, place(wish("south", 190, reference)), Slip.Kind.FURTHER);
         auction.postpone();
-        auction.machine().send(place(wish("south", 110, "c")));
-        assertThat(verdicts(main.send(again()))).containsExactly(Verdict.LEFT_OUT);
+        auction.machine().send(place(wish("south", 110, reference)));
+        assertThat(verdicts(main.send(again())))
+                .isEqualTo(reference.isEmpty() || auction.rules == Edition.V4 ? List.of(Verdict.LEFT_OUT) : List.of());
         assertThat(auction.standing()).containsExactly("south 110");
     }
 

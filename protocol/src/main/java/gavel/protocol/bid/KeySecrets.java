@@ -14,11 +14,15 @@ import java.util.random.RandomGenerator;
  */
 public final class KeySecrets {
     private static final Domain MARK = new Domain("reference-mark");
+    private static final Domain UNNAMED = new Domain("unnamed-mark");
     private static final Domain LINE = new Domain("further-line");
     private static final Domain SALT = new Domain("entry-salt");
     private static final Domain TAG = new Domain("set-tag");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
     private static final Domain WRITE_ONLY = new Domain("write-only-randomness");
+
+    /** The mark of a bid with no reference has only so many bits. */
+    private static final int UNNAMED_BITS = 40;
 
     private final Digest seed;
     private final Digest auction;
@@ -33,6 +37,27 @@ public final class KeySecrets {
         return reference.isEmpty()
                 ? Entries.NO_MARK
                 : MARK.hash(seed, auction, lot, reference).w0();
+    }
+
+    /**
+     * The mark of a new bid with no reference, on which two machines that are given the same words agree. Like a further line, it lets
+     * the key test guesses, and shows if the same words come twice.
+     *
+     * @param megawatts 0 on a lot that is sold whole
+     * @param twin tells apart the bids with these words
+     */
+    public long unnamedMark(int lot, Money amount, int megawatts, int twin) {
+        return unnamedMark(UNNAMED.hash(seed, auction, lot, amount.cents(), twin, megawatts)
+                .w0());
+    }
+
+    /** The same from random bits, for a bid whose mark must not follow from its words. */
+    public static long unnamedMark(long bits) {
+        return bits >>> (Long.SIZE - UNNAMED_BITS) | 1;
+    }
+
+    public static boolean isOfAReference(long mark) {
+        return mark >>> UNNAMED_BITS != 0;
     }
 
     /**

@@ -1,0 +1,61 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Origin.Reach;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** What a list says of this folder's instructions that none of its bids shows, until they count or the trader has given others. */
+record Unfinished(View view) {
+    Stream<String> notes() {
+        return Stream.concat(lapsed(), withdrawals()).distinct();
+    }
+
+    private Stream<String> lapsed() {
+        return view.untimed()
+                .filter(word -> view.isOpen()
+                        ? Instruction.isOpen(view, word)
+                        : view.hasLapsed(word) && !Instruction.hasOtherSeals(view, word))
+                .flatMap(word -> whyLapsed(word).stream()
+                        .map(why -> "your %s on %s does not count, since %s"
+                                .formatted(word.reaches(Reach.NOTHING) ? "new bid" : "change", word.id.lot(), why)));
+    }
+
+    private Optional<String> whyLapsed(Word word) {
+        long latest = Instruction.estimate(word).orElse(Long.MAX_VALUE);
+        return switch (new Instruction(view, word).resolve(latest).fate()) {
+            case SUPERSEDED -> Optional.empty();
+            case AMBIGUOUS ->
+                Optional.of(
+                        "a book had set other bids there, and with no reference nothing says which of them you mean");
+            case LAPSED ->
+                Optional.of(
+                        word.reaches(Reach.NOTHING)
+                                ? "another machine had used its line or its reference"
+                                : "another machine had ended that bid or put a new one in its place");
+            case APPLIES ->
+                Optional.of("it has not been put after another machine's instruction: give it again")
+                        .filter(_ -> isHidden(word) && !word.isWithdrawal());
+        };
+    }
+
+    /** The bid that such a one is to end may be on its way from another machine. */
+    private Stream<String> withdrawals() {
+        Stream<Word> unsent = view.listings().stream()
+                .flatMap(listing -> listing.unproven().stream())
+                .filter(word -> word.isWithdrawal() && view.line(word.id).awaits(word));
+        Stream<Word> undated = view.untimed().filter(word -> word.isWithdrawal() && Dating.isDue(view, word));
+        return Stream.concat(unsent, undated)
+                .filter(word -> view.isOpen() && view.turn(word) > 0 && isHidden(word))
+                .map(word -> "your withdrawal on %s is unconfirmed, so it may not end its bid: give it again"
+                        .formatted(word.id.lot()));
+    }
+
+    private boolean isHidden(Word word) {
+        LineView line = view.line(word.id);
+        return !line.top().equals(Optional.of(word))
+                || (word.isWithdrawal()
+                        && line.bid()
+                                .filter(bid -> bid.state() == OwnBid.State.UNCONFIRMED)
+                                .isEmpty());
+    }
+}

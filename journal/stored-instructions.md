@@ -1,0 +1,55 @@
+# Stored instructions
+
+Three rounds of wrong payments had one root on the client's side. A trader names a bid, and each machine guessed its line. Each fix added a better guess.
+This entry is the client's half of the change that ends that. The tally's half is [the rule on marks](../docs/results.md#marks).
+
+## Every bid has its own mark
+
+| bid | mark | why |
+| --- | --- | --- |
+| with a reference | its hash, under the first listing that had the lot | machines agree on it, on either side of a postponement |
+| with none | a keyed hash of its first words, and a count among twins | one bid that two machines send stands once, whichever lines they choose |
+| a numbered row with none, on a line that has a bid | that bid's | it is a new price |
+| a book's row with no reference or line | random | a hash or a kept mark would show which prices stayed |
+| the same, as a lot's only row after its only bid | that bid's | there is no other that it could be |
+| write-only, with none | random | the key must not be able to test guesses |
+
+The marks without a reference have 24 leading zeros. A folder needs that to tell them from references whose text is elsewhere, and validators could always see which bids had none.
+
+## One class says what an instruction came to
+
+A word that was stored without a read already had the whole instruction: its kind, its amount, when it was given, and the mark, line or lot that its name found.
+So the folder's format has not changed, and the unsent words of 4.0.0 are read as they are. `Instruction.resolve` takes a date and gives one of four fates.
+
+| fate | what follows |
+| --- | --- |
+| it applies | `Dating` seals it with that date, over the bid that had its mark then |
+| it is superseded | nothing |
+| it has lapsed | nothing, and every list says so until the trader gives another instruction |
+| it is ambiguous | the same |
+
+A lot's instructions are resolved in the order in which the folder stored them, each on a view that has the last one's entries. Commands, resends and new listings all come here.
+This deleted `strays`, `succeeds`, the table of what each kind of word overrides, and the rule by which a new bid did the work of the withdrawal before it.
+
+We did not run the planner again on the request as typed. It looks at amounts to find slips, and nobody may be there to be told, so validators would see which rows an amount had stopped.
+
+## Auctions that 4.0.0 listed
+
+They get the same entries, with three differences. A new single bid with no reference has no mark, so that a machine with 4.0.0 knows a repeat of it. A further bid waits for a read, and its changes carry a guard.
+And since a withdrawal ends only its line there, it is sealed again over each bid that has its mark. The paper tests of two machines, dating and order run under both rules.
+
+## What no design can do
+
+**Tell which step a book's row was.** If an unseen book turns the steps 30 and 20 into 25 and 15, nothing says which was the 30. If it keeps the 30, only the amounts say so, and to follow them would show validators
+that the price stayed. So a stored change of such a step is ambiguous. With a read, an unchanged step's old slot still names it, since the only other outcome is a command that stops whole.
+
+**Let a withdrawal of line 1 end a further bid that is on its way.** This was listed as a wrong payment: 30 on line 1, a further 90 that is held up, a withdrawal of line 1 from another machine, and the 90 wins.
+With no delay, the same three instructions leave the 90, and must: the withdrawal names one bid. The second machine sees the same whether the trader forgot the 90 or relies on it, and so does the tally, which goes by dates and not by arrival.
+Any rule that ends the 90 here therefore ends a bid that was wanted. A withdrawal of the lot does end it. The test now holds all three cases.
+
+## Costs
+
+- Two rows for one lot can no longer share a reference, even with one amount. A change of either would end both.
+- A stored change of a step with no reference or line does not count if another machine had set a book in the meantime. 4.0.0 gave it to whichever step had the line.
+- A file that numbers a curve needs `--further` beside steps that have no number.
+- A word from a machine that could not tell the time takes one more entry.
