@@ -1,0 +1,53 @@
+package gavel.cli.validator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.cli.Exit;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The control room has its own copy of the old cluster file, and has given no command since the handover. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class MissedBarAfterHandoverTest {
+    private static final List<String> MEMBERS = List.of("a", "b");
+    private static final String[] CONFIGS = {
+        "1/a/validator-0.json", "1/b/validator-0.json", "2/a/validator-0.json", "2/b/validator-0.json"
+    };
+    private static final String CLUSTER = " --cluster @1/a/cluster.json";
+    private static final String EXCHANGE = " --key @exchange.key" + CLUSTER;
+    private static final String SUSPEND = "exchange suspend anna --key @exchange.key --cluster @1/b/cluster.json";
+
+    @Test
+    @ExpectedToFail(
+            value = "the old cluster's refusal deletes the note of the first attempt",
+            withExceptions = AssertionError.class)
+    void aSuspensionThatMissedACloseFails(@TempDir Path folder) throws Exception {
+        try (Administrator admin = new Administrator(folder)) {
+            String exchange = admin.ok("exchange create-key @exchange.key").strip();
+            MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
+            admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + exchange);
+            MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
+            admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json");
+            admin.start(CONFIGS);
+            Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
+            admin.ok("exchange enrol @anna.csv" + EXCHANGE);
+            admin.ok("exchange hand-over --to @2/a/cluster.json" + EXCHANGE);
+            Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,50\n");
+            Instant close = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
+            admin.ok("exchange list @lots.csv --name monday --close " + close + EXCHANGE);
+            admin.stop(CONFIGS);
+            admin.refused(SUSPEND, Exit.UNAVAILABLE.code(), "held by 0");
+            admin.restartAt(close, CONFIGS);
+            admin.ok("auction results --wait --auction monday" + CLUSTER);
+
+            admin.refused(SUSPEND, Exit.FAILED.code(), "It did NOT reach monday");
+        }
+    }
+}
