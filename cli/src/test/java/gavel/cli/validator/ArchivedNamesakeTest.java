@@ -42,7 +42,9 @@ class ArchivedNamesakeTest {
             admin.ok("exchange postpone" + TERMS + "+2h --reason storm --id " + id);
 
             try (Maintenance store = new Maintenance(NodeConfig.read(folder.resolve(CONFIGS[0])))) {
-                assertThat(store.archivable()).map(ended -> ended.id().toString()).doesNotContain(id);
+                assertThat(store.archivable())
+                        .map(ended -> ended.id().toString())
+                        .doesNotContain(id);
             }
         }
     }

@@ -1,7 +1,5 @@
 package gavel.cli.validator;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import gavel.cli.Exit;
 import java.nio.file.Files;
 import java.nio.file.Path;
