@@ -18,10 +18,11 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** A process's store, for moving auctions to an archive and back. */
 public final class Maintenance implements AutoCloseable {
@@ -49,16 +50,20 @@ public final class Maintenance implements AutoCloseable {
      */
     public List<Ended> archivable() {
         Ledger ledger = ledger();
-        Set<String> settled = ledger.ended().stream()
-                .filter(ended -> ended.stage() == Stage.SETTLED)
-                .map(Ended::name)
-                .collect(Collectors.toSet());
-        return ledger.ended().stream()
-                .filter(ended -> !archive.holds(ended.id()))
-                .filter(ended -> settled.contains(ended.name())
-                        || !ledger.hadLines(ended)
-                        || ledger.successor().isPresent())
-                .toList();
+        Set<String> settledLater = new HashSet<>();
+        List<Ended> free = new ArrayList<>();
+        for (Ended ended : ledger.ended().reversed()) {
+            if (ended.stage() == Stage.SETTLED) {
+                settledLater.add(ended.name());
+            }
+            boolean isNeeded = !settledLater.contains(ended.name())
+                    && ledger.hadLines(ended)
+                    && ledger.successor().isEmpty();
+            if (!isNeeded && !archive.holds(ended.id())) {
+                free.add(ended);
+            }
+        }
+        return free.reversed();
     }
 
     /** Returns the file that it made in {@code shelf}. Part of an auction would replace a file that has all of it. */

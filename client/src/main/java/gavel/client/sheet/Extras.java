@@ -20,7 +20,8 @@ final class Extras {
     static final String CURRENCY = "currency";
     private static final Set<String> HARMLESS =
             Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
-    private static final Set<String> DELIVERY = Set.of("border", "eic", "delivery_start", "minutes");
+    private static final Set<String> ONLY_IN_LISTS =
+            Set.of("border", "eic", "delivery_start", "minutes", "auction", "version");
     private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
 
     /** What a title may say unmarked: what the file is, for which day, and that it is in euros. No number may scale those. */
@@ -41,7 +42,7 @@ final class Extras {
 
     static void checkColumns(Header header, Sheet.Layout<?> layout) {
         List<String> unknown = IntStream.range(0, header.headings().size())
-                .filter(i -> !isAllowed(header.headings().get(i), layout) || claimsADelivery(header, i, layout))
+                .filter(i -> !isAllowed(header.headings().get(i), layout) || isOutOfPlace(header, i, layout))
                 .mapToObj(i -> header.line().cell(i).text())
                 .toList();
         if (!unknown.isEmpty()) {
@@ -121,9 +122,9 @@ final class Extras {
                 || layout.passed().contains(heading);
     }
 
-    /** A list of bids, known by its stamps, only repeats what its lots deliver. In a trader's own file that could contradict them. */
-    private static boolean claimsADelivery(Header header, int column, Sheet.Layout<?> layout) {
-        return DELIVERY.contains(header.headings().get(column))
+    /** A list of bids, known by its stamps, only repeats its auction and what its lots deliver. A trader's own file could mean others. */
+    private static boolean isOutOfPlace(Header header, int column, Sheet.Layout<?> layout) {
+        return ONLY_IN_LISTS.contains(header.headings().get(column))
                 && layout.passed().contains("stamp")
                 && !header.headings().contains("stamp");
     }

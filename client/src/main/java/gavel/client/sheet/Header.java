@@ -43,7 +43,21 @@ record Header(Grid grid, Grid.Line line, List<String> headings) {
                     .formatted(
                             headers.get(0).grid().name(), headers.get(1).grid().name()));
         }
+        requireNoOtherTable(headers.getFirst().grid(), grids, required);
         return headers.getFirst();
+    }
+
+    /** One wrong heading on the sheet that was meant must not make another sheet count. */
+    private static void requireNoOtherTable(Grid chosen, List<Grid> grids, List<String> required) {
+        for (Grid other : grids) {
+            String near =
+                    other.equals(chosen) || other.separator().isPresent() ? "" : nearMiss(List.of(other), required);
+            if (!near.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "the sheet %s has the columns %s, but %s may be the one that you mean%s. Hide or delete the sheet that is not to count"
+                                .formatted(chosen.name(), String.join(" and ", required), other.name(), near));
+            }
+        }
     }
 
     static Stream<String> choices(String required) {
