@@ -17,4 +17,7 @@ An account that bids through the day is in nearly every chunk. The bound on wait
 
 **Cost.** 68 bytes for each head that a validator has worked on, which the heap's budget counts. A process whose heap is nearly full, or that has restarted, lacks them and does the work again.
 
+**Left.** The tester's day then had its result after 21.6 s, in one run on quiet cores. A run of 422,000 bids on cores that others also used took 36 s. Combining again still takes time for every head of the day,
+which a test that is expected to fail shows. Ending that would take opening from the old combinations, and replacing them as evidence afterwards. That is untried.
+
 **Test.** `LateBarTest`. The tester's version counted the shares that were sent after the order. They are still sent, so it now counts those that are made.

@@ -17,7 +17,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One auction friday has settled, and a second has been postponed. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -25,7 +24,6 @@ class ArchivedNamesakeTest {
     private static final String TERMS = " @lots.csv --name friday" + EXCHANGE + " --close ";
 
     @Test
-    @ExpectedToFail(value = "an earlier settlement of the name lets it go", withExceptions = AssertionError.class)
     void theCancelledListingStaysWhileItsAuctionIsOpen(@TempDir Path folder) throws Exception {
         Folders.copy(ReleasesTest.RELEASES.resolve("4.0.0"), folder);
         new ClusterFolder(folder.resolve("1")).move(Addresses.loopback());

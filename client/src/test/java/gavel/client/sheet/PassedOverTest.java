@@ -7,12 +7,10 @@ import gavel.client.trader.Wish;
 import java.io.IOException;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parts of a file that change what it means must not be passed over. */
 class PassedOverTest {
     @Test
-    @ExpectedToFail(value = "the column is taken for one that Gavel wrote", withExceptions = AssertionError.class)
     void rowsForSeveralAuctionsAreRefused() {
         byte[] file = "auction,lot,amount\nmonday,north,100\ntuesday,north,1900".getBytes(UTF_8);
 
@@ -20,7 +18,6 @@ class PassedOverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a sheet that lacks one heading is not looked at", withExceptions = AssertionError.class)
     void aWrongHeadingDoesNotMakeAnotherSheetCount() throws IOException {
         byte[] file = Workbooks.workbook(book -> {
             Worksheet today = Workbooks.bids(book, "Today");

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results come in time only because most shares are made during bidding. A bar just before the close must not undo that. */
 class LateBarTest {
@@ -40,11 +41,7 @@ class LateBarTest {
     @Test
     void chunksWithABarredBidAreCombinedAgainFromTheSharesThatWereMade() {
         List<StampedBatch> lane = lane();
-        day.lanes.put(LANE, CheckedBatch.check(lane));
-        Openings all = new Openings(day, 1);
-        all.order(new Instruction.Enrol(
-                List.of(new Instruction.Enrolment("small", small.key().verifyingKey(), Optional.empty()))));
-        all.agenda.runFor(Day.CLOSE.dividedBy(2));
+        Openings all = halfWayThrough(lane);
         Set<Elements> before = shares(all);
         all.traffic.clear();
 
@@ -60,6 +57,26 @@ class LateBarTest {
         put(bids);
         all.close();
         all.assertOpensWithin(ofSeconds(5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a chunk with one barred bid is combined again", withExceptions = AssertionError.class)
+    void aBarLeavesWorkOnlyForItsOwnBids() {
+        Openings all = halfWayThrough(lane());
+        int before = shares(all).size();
+        all.traffic.clear();
+        all.order(new Instruction.Suspend("small", true));
+        all.agenda.runFor(ofSeconds(2));
+        assertThat(shares(all).size()).isLessThan(before / 4);
+    }
+
+    private Openings halfWayThrough(List<StampedBatch> lane) {
+        day.lanes.put(LANE, CheckedBatch.check(lane));
+        Openings all = new Openings(day, 1);
+        all.order(new Instruction.Enrol(
+                List.of(new Instruction.Enrolment("small", small.key().verifyingKey(), Optional.empty()))));
+        all.agenda.runFor(Day.CLOSE.dividedBy(2));
+        return all;
     }
 
     private static Set<Elements> shares(Openings all) {
