@@ -57,8 +57,8 @@ final class Archives {
                         moved.add(new Moved(auction.name(), auction.id(), store.archive(auction, folder)));
                         bar.step();
                     }
-                    store.compact();
                     store.regainWinners(folder);
+                    store.compact();
                     bar.step();
                 }
             }
