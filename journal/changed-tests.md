@@ -66,3 +66,10 @@ The two marked cases of `LastMomentsTest` for an outage and a restart now send t
 | `PlannerTest`, every mistake | three mistakes | the same three in another order |
 | `unread.txt`, a further bid without a read | said that it is not sent | says that it is unconfirmed. Nothing is charged, as before |
 | the oracle's model | | knows the new slip for numbered curves, and the old one for a doubled amount. A numbered row does not keep a reference that another row has. The answer of a command that overlaps the next does not fix its line |
+
+## Marks
+
+- `SealerDoor` dates a bid with no line, as the TypeScript sealer now does. That is why two cases of `FormerLimitsTest` pass. `WrongBidTest`'s plain bid asks to stay `undated`.
+- `PaperAuction` calls `LotHistory` in place of its own copy of the rules. The simulator's changes now carry marks and move between lines, so its seeds mean other days.
+- In `lines.test.ts`, a set with no commit shows its new line, and the test of a plain bid's changes seals that bid without a clock.
+- A rehearsal's rows have marks, and half of its final withdrawals go by mark. Its checker is unchanged.

@@ -5,8 +5,10 @@ import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
 import gavel.protocol.bid.Sealer.Value;
@@ -17,6 +19,7 @@ import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,9 @@ final class SealedRows {
     private final int[] rows;
     private final boolean linking;
     private final Prepared[] prepared;
+
+    /** Half of the rows that are their line's last, and its only withdrawal. Those have one status whether they name the line or the mark. */
+    private final BitSet byMark = new BitSet();
 
     /** Only of the rows that get no link. */
     private final Entries[] entries;
@@ -73,6 +79,17 @@ final class SealedRows {
                 .boxed()
                 .collect(Collectors.groupingBy(i -> bids.get(i).setId()));
         revisions = revisions(closeNs);
+        boolean hasMarks = LotHistory.hasMarks(sealer.cluster().roster().rules());
+        for (List<BidRow> line :
+                bids.stream().collect(Collectors.groupingBy(BidRow::lineId)).values()) {
+            BidRow last = line.getLast();
+            if (hasMarks
+                    && !last.inSet()
+                    && last.row() % 2 == 0
+                    && line.stream().filter(BidRow::withdraws).toList().equals(List.of(last))) {
+                byMark.set(last.row());
+            }
+        }
         ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("sealer").daemon().factory());
@@ -232,13 +249,19 @@ final class SealedRows {
         return new Entries(bytes);
     }
 
+    /** A bid's rows have one mark. A withdrawal by that mark is for a line that has no bid. */
     private Value value(BidRow bid, Revision revision) {
+        long mark = bid.lineId().number();
+        if (byMark.get(bid.row())) {
+            return Value.withdrawal(bidder(bid), bid.lot(), new Line(1, mark), revision, mark)
+                    .with(Scope.byMark(revision));
+        }
         return new Value(
                         bidder(bid),
                         bid.lot(),
                         new Line(0, bid.lineId().number()),
                         revision,
-                        Entries.NO_MARK,
+                        mark,
                         bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
                         new Money(bid.deposit()))
                 .withMegawatts(bid.quantity());
