@@ -303,7 +303,7 @@ class StaleAnswersTest {
     void lotsAreNotCalledWithdrawnWhileALaterListingSellsThem() {
         ok("exchange withdraw-lots NAME north");
         AuctionInfo first = auction();
-        postpone();
+        ok("exchange postpone @lots.csv --name NAME --close +2h --reason Storm --relist");
         remembered = Optional.of(first);
         assertThat(run("exchange withdraw-lots NAME north").err())
                 .contains("give its id in place of its name: " + auction().id());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What the exchange and a trader see when lots are taken out of an open auction, or change in a postponement. */
@@ -36,12 +37,25 @@ class WithdrawLotsTest extends Market {
     }
 
     @Test
+    void aWithdrawnLotStaysOutThroughPostponementsWithTheSameFile() throws IOException {
+        open("gone");
+        ok("exchange withdraw-lots gone north");
+        for (String later : List.of("+2h", "+3h")) {
+            Ran ran = run(
+                    "exchange postpone %s --name gone --close %s --reason Fault --id %s",
+                    file("lots", LOTS), later, auction().id());
+            assertThat(ran.toString()).contains("Leaving out 1 lot", "Listed gone");
+            assertThat(ok("auction lots --csv")).contains("south").doesNotContain("north");
+        }
+    }
+
+    @Test
     void aPostponementBringsBackTheLotButNotItsBidsAndNoRepeatHitsIt() throws IOException {
         open("back");
         ok("bid place north 200");
         ok("bid place south 300 --deposit 500");
         ok("exchange withdraw-lots back north");
-        ok("exchange postpone %s --name back --close +2h --reason Mended", file("lots", LOTS));
+        ok("exchange postpone %s --name back --close +2h --reason Mended --relist", file("lots", LOTS));
 
         assertThat(refused("exchange withdraw-lots back north"))
                 .contains("could be a repeat", auction().id().toString());

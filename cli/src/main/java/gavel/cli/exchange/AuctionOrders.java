@@ -13,6 +13,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Stage;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
@@ -21,8 +22,10 @@ import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -79,6 +82,11 @@ final class AuctionOrders {
         /** The rules where the options say nothing. */
         abstract MarketRules usualRules(Client client, String name);
 
+        /** Those of the file's lots that are to be listed. */
+        List<Imports.Offered> forSale(Client client, String name, List<Imports.Offered> lots) {
+            return lots;
+        }
+
         /** Runs once the file and the time have passed every check. */
         abstract void makeWay(Client client, Listing listing);
 
@@ -108,7 +116,7 @@ final class AuctionOrders {
 
         @Override
         final Exit give(Client client) {
-            List<Imports.Offered> lots = rows(Imports.LOTS, file);
+            List<Imports.Offered> lots = forSale(client, name, rows(Imports.LOTS, file));
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
             close = closeAt.toString();
@@ -198,6 +206,9 @@ final class AuctionOrders {
                 description = "Allow a close before the present one. Every bid is still cancelled.")
         private boolean earlier;
 
+        @Option(names = "--relist", description = "Offer the file's withdrawn lots again, without their bids.")
+        private boolean relist;
+
         @Option(
                 names = "--id",
                 paramLabel = "ID",
@@ -210,6 +221,37 @@ final class AuctionOrders {
         MarketRules usualRules(Client client, String name) {
             Digest latest = Futures.await(reader(client).auction(name)).id();
             return Futures.await(client.reader().listing(latest)).market();
+        }
+
+        @Override
+        List<Imports.Offered> forSale(Client client, String name, List<Imports.Offered> lots) {
+            Set<String> withdrawn = relist ? Set.of() : withdrawnLots(client, name);
+            List<Imports.Offered> left = lots.stream()
+                    .filter(it -> !withdrawn.contains(it.lot().name()))
+                    .toList();
+            if (left.size() < lots.size()) {
+                note("Leaving out %s that you have withdrawn. To offer those again, postpone with --relist."
+                        .formatted(Words.count(lots.size() - left.size(), "lot")));
+            }
+            return left;
+        }
+
+        /** The last listing that had a lot decides, since a second postponement may be given the first listing's file too. */
+        private Set<String> withdrawnLots(Client client, String name) {
+            List<AuctionInfo> unsold = listings(Futures.await(reader(client).auctions()), name).reversed().stream()
+                    .takeWhile(auction -> auction.stage() != Stage.SETTLED)
+                    .toList();
+            Set<String> withdrawn = new HashSet<>();
+            unsold.reversed().stream()
+                    .dropWhile(auction -> auction.withdrawnLots().isEmpty())
+                    .forEach(auction -> {
+                        List<Listing.Lot> lots = Futures.await(client.reader().listing(auction.id()))
+                                .lots();
+                        lots.forEach(lot -> withdrawn.remove(lot.name()));
+                        auction.withdrawnLots()
+                                .forEach(lot -> withdrawn.add(lots.get(lot).name()));
+                    });
+            return withdrawn;
         }
 
         @Override
