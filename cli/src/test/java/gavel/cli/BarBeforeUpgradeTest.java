@@ -13,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The exchange upgrades first, and validators on 4.0.0 have no route for an account's keys in a settled auction. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -21,7 +20,6 @@ class BarBeforeUpgradeTest {
     private final Weather weather = new Weather();
 
     @Test
-    @ExpectedToFail(value = "the missing route is taken for an outage", withExceptions = AssertionError.class)
     void aRepeatNamesTheCloseThatItMayHaveMissed(@TempDir Path folder) throws Exception {
         Path lots = Files.writeString(folder.resolve("lots.csv"), Market.LOTS);
         try (EmbeddedCluster cluster =

@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.client.trader.AccountFolder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,13 @@ class MissedBarTest extends Market {
         // The machine's own clock has not jumped, and must not seem to have given the orders after the close.
         weather.advanceClocks(Duration.ZERO);
 
+        // A refusal in between, as from a cluster that has handed over, says nothing of the first attempt.
+        String taken = AccountFolder.open(folder.resolve("late"))
+                .keys()
+                .getFirst()
+                .verifyingKey()
+                .toString();
+        assertThat(run("exchange change-key day --revoke " + taken).err()).contains("used before");
         for (String order : orders.subList(0, 2)) {
             Ran repeat = run(order);
             assertThat(repeat.out()).contains("It did NOT reach day");

@@ -31,7 +31,13 @@ final class BarOrders {
 
     /** A command that may void entries in open auctions. */
     abstract static class Barring extends UrgentAction {
-        record Barred(boolean changed, String message, List<Named> reached, List<Named> missed, List<Named> earlier) {}
+        record Barred(
+                boolean changed,
+                String message,
+                List<Named> reached,
+                List<Named> missed,
+                List<Named> unknown,
+                List<Named> earlier) {}
 
         @Parameters(index = "0", paramLabel = "ACCOUNT", description = "The account's name.")
         String account;
@@ -64,18 +70,29 @@ final class BarOrders {
                                 .formatted(account));
             }
             if (outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.TOO_OLD)) {
-                first.forget();
+                first.forgetIfThisOne();
             }
             boolean changed = changed(outcome);
             Reach reach = reach(client, (Outcome.Barred) outcome, replacement, first);
-            Barred result =
-                    new Barred(changed, changed ? done : repeated, reach.reached(), reach.missed(), reach.earlier());
+            Barred result = new Barred(
+                    changed,
+                    changed ? done : repeated,
+                    reach.reached(),
+                    reach.missed(),
+                    reach.unknown(),
+                    reach.earlier());
             print(result, out -> {
                 out.println(result.message());
                 result.reached().forEach(one -> out.printf("It reached %s: no bid of %s counts there.%n", one, whose));
                 result.missed()
                         .forEach(one -> out.printf("It did NOT reach %s: the bids of %s count there.%n", one, whose));
-                if (result.reached().isEmpty() && result.missed().isEmpty()) {
+                result.unknown()
+                        .forEach(one -> out.printf(
+                                "It may NOT have reached %s. Validators on 4.0.0 cannot say: see 'gavel exchange rows'.%n",
+                                one));
+                if (result.reached().isEmpty()
+                        && result.missed().isEmpty()
+                        && result.unknown().isEmpty()) {
                     out.println("No auction is unsettled.");
                 }
                 result.earlier()
@@ -84,7 +101,7 @@ final class BarOrders {
             });
             first.forget();
             if (result.missed().isEmpty()) {
-                return Exit.OK;
+                return result.unknown().isEmpty() ? Exit.OK : Exit.FAILED;
             }
             note("It cannot reach an auction after its close, or one that was listed before the upgrade to 4.0.0."
                     + " 'gavel exchange cancel' still voids all of an auction's bids until its close entry.");

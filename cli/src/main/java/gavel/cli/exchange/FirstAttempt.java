@@ -21,15 +21,25 @@ final class FirstAttempt {
     private final Path file;
     private final Consumer<String> tell;
     private final long givenNs;
+    private final boolean isThisOne;
 
     FirstAttempt(Path file, Consumer<String> tell) {
         this.file = file;
         this.tell = tell;
-        this.givenNs = recallOrKeep(Times.nowNs());
+        long nowNs = Times.nowNs();
+        this.givenNs = recallOrKeep(nowNs);
+        this.isThisOne = givenNs == nowNs;
     }
 
     long ageNs() {
         return Math.max(0, Times.nowNs() - givenNs);
+    }
+
+    /** A refusal reports nothing of what an earlier attempt has missed. */
+    void forgetIfThisOne() {
+        if (isThisOne) {
+            forget();
+        }
     }
 
     void forget() {

@@ -13,9 +13,10 @@ import java.util.function.Predicate;
  * Where a suspension or a revocation has voided bids. Its outcome speaks only of the auctions that were unsettled when it was logged.
  *
  * @param missed those in which the bids count, and which were unsettled or had yet to close when it was first given
+ * @param unknown those that have closed and settled since, if the validators are on 4.0.0 and so cannot say
  * @param earlier those of the last close before that, if the bids count there. The order may have been given on another machine first
  */
-record Reach(List<Named> reached, List<Named> missed, List<Named> earlier) {
+record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<Named> earlier) {
     record Named(Digest auction, String name) {
         @Override
         public String toString() {
@@ -30,7 +31,7 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> earlier) {
                 .mapToLong(AuctionInfo::closeNs)
                 .max()
                 .orElse(givenNs);
-        Reach reach = new Reach(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        Reach reach = new Reach(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (AuctionInfo auction : all) {
             Named named = new Named(auction.id(), auction.name());
             if (outcome.missed().contains(auction.id())) {
@@ -38,12 +39,23 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> earlier) {
             } else if (outcome.reached().contains(auction.id())) {
                 reach.reached.add(named);
             } else if (auction.stage() == Stage.SETTLED && auction.closeNs() > givenNs) {
-                (isVoid.test(auction.id()) ? reach.reached : reach.missed).add(named);
+                reach.addSettled(named, isVoid);
             } else if (auction.stage() == Stage.SETTLED && auction.closeNs() == lastCloseNs) {
                 reach.addEarlier(named, isVoid);
             }
         }
         return reach;
+    }
+
+    private void addSettled(Named auction, Predicate<Digest> isVoid) {
+        try {
+            (isVoid.test(auction.auction()) ? reached : missed).add(auction);
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            unknown.add(auction);
+        }
     }
 
     private void addEarlier(Named auction, Predicate<Digest> isVoid) {
