@@ -161,7 +161,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a bar that reaches no listing is not seen", withExceptions = AssertionError.class)
     void aSuspensionBetweenListingsVoidsWaitingBids() {
         check("""
                 main> place north 90
@@ -174,7 +173,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a bar that reaches no listing is not seen", withExceptions = AssertionError.class)
     void aRevocationBetweenListingsLetsEveryRowBePlaced() {
         check("""
                 main> place north 30

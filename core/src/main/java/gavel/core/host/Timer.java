@@ -273,6 +273,8 @@ public enum Timer {
     ACROSS_SHARDS(ofSeconds(1)),
     /** How long new rules wait for the last validators to upgrade, once those are so few that they could all be liars. */
     LAST_UPGRADES(ofDays(7)),
+    /** How long after a close an order that is dated before it may still be on its way from the exchange. */
+    ORDER_IN_TRANSIT(ofSeconds(10)),
     /**
      * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired
      * peer is soon heard.

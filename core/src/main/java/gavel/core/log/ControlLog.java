@@ -127,8 +127,10 @@ public final class ControlLog {
             reply.accept(false);
             return;
         }
-        urgent.offer(order);
-        pool.submit(order);
+        if (!orders.mayBeBackdated(order)) {
+            urgent.offer(order);
+            pool.submit(order);
+        }
         boolean holds = urgent.covers(order)
                 && !urgent.isPartlyLate(order)
                 && agreement.filter(it -> !it.mayHaveVotedAgainst(order)).isPresent();

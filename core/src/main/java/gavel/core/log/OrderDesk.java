@@ -3,6 +3,7 @@ package gavel.core.log;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -74,6 +75,14 @@ final class OrderDesk {
         }
     }
 
+    /**
+     * Whether it comes too late for its date to be believed. It is then taken only once the cut has made that harmless, or
+     * from a peer, which may have held it since before the close.
+     */
+    boolean mayBeBackdated(Order order) {
+        return ledger.reachesBack(order, self.host().wallNs() - Timer.ORDER_IN_TRANSIT.ns());
+    }
+
     /** Answers from the block itself, since the ledger forgets an order at once if it has the earliest date. */
     void onApplied(Commit commit) {
         commit.header().decision().ifPresent(decision -> {
@@ -115,7 +124,7 @@ final class OrderDesk {
             reply.accept(refusal(Refusal.NOT_UPGRADED));
         } else if (lacksRoom.isPresent()) {
             reply.accept(refusal(lacksRoom.get()));
-        } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {
+        } else if (callers < MAX_CALLERS && !mayBeBackdated(order) && pool.add(order, size.get(), true)) {
             waiting.computeIfAbsent(order.subject(), _ -> new Callers(order, new ArrayList<>()))
                     .replies()
                     .add(reply);

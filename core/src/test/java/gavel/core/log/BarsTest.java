@@ -12,6 +12,7 @@ import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.KeyStatus;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
@@ -45,6 +46,31 @@ class BarsTest {
         assertThat(Stream.of(1, 2, 3).map(key -> day.bidders().number(key(key))))
                 .containsExactly(0, 0, -1);
         assertThat(give(revoke(2))).isEqualTo(barred(true, ids("day"), ids()));
+    }
+
+    @Test
+    void aRevocationBetweenListingsShowsInTheNextAndInNoLaterOne() {
+        list("day", NOON);
+        assertThat(postpone(NOON + 1, revoke(2))).isEqualTo(new AuctionKeys(key(2), List.of(key(1)), false));
+        assertThat(postpone(NOON + 2).voided()).isEmpty();
+    }
+
+    @Test
+    void soDoesASuspensionThatWasLiftedThoughItsKeyStillBids() {
+        list("day", NOON);
+        AuctionKeys keys = postpone(NOON + 1, SUSPEND, new Instruction.Suspend("alice", false));
+        assertThat(keys.voided()).singleElement().matches(NoKey::is);
+        assertThat(keys.status(key(1))).isEqualTo(KeyStatus.ADMITTED);
+        assertThat(postpone(NOON + 2).voided()).isEmpty();
+    }
+
+    @Test
+    void butNotAPlannedChangeNorABarThatReachedTheCancelledListing() {
+        list("day", NOON);
+        give(revoke(2));
+        assertThat(postpone(NOON + 1, new Instruction.ChangeKey("alice", key(3)))
+                        .voided())
+                .isEmpty();
     }
 
     @Test
@@ -180,6 +206,13 @@ class BarsTest {
 
     private static Outcome barred(boolean repeated, List<Digest> reached, List<Digest> missed) {
         return new Outcome.Barred(repeated, reached, missed);
+    }
+
+    private AuctionKeys postpone(long closeNs, Instruction... between) {
+        give(new Instruction.Cancel(market.id("day"), "Storm"));
+        Stream.of(between).forEach(this::give);
+        list("day", closeNs);
+        return keys("day");
     }
 
     private List<Digest> ids(String... names) {

@@ -10,6 +10,8 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.KeyStatus;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
 import gavel.protocol.log.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
 class HeldBarsTest {
@@ -130,6 +133,37 @@ class HeldBarsTest {
     }
 
     @Test
+    void oneThatFirstComesLongAfterTheCloseIsLoggedAfterTheCutAndSaysSo() {
+        net.runMs(11_000);
+        assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
+        assertThat(order(inTime).isRefused(Refusal.BUSY)).isTrue();
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(order(inTime))
+                .isEqualTo(new Outcome.Barred(false, List.of(), List.of(market.id("day"), market.id("twin"))));
+    }
+
+    @Test
+    void oneThatCameInTimeStillHoldsAfterALongOutage() {
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        hold(inTime, 5, 6, 7);
+        net.runMs(11_000);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        net.start(1, 2, 3, 4);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a liar can pass an order on as one that it has held since before the close",
+            withExceptions = AssertionError.class)
+    void aLiarCannotBringInOneThatIsBackdated() {
+        net.runMs(11_000);
+        net.log(7).submit(inTime);
+        net.runMs(1000);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @Test
     void nobodyClaimsToHoldOneOnceACutIsLocked() {
         net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
         net.logs().forEach(log -> log.submit(market.close("day", 0)));
@@ -145,6 +179,13 @@ class HeldBarsTest {
 
     private Order signed(long issuedNs, long height, Instruction instruction) {
         return Order.sign(market.cluster, market.keys.exchange(), issuedNs, new Order.After(height, instruction));
+    }
+
+    private Outcome order(Order order) {
+        List<Outcome> outcomes = new ArrayList<>();
+        net.log(1).order(order, reply -> outcomes.add(reply.outcome()));
+        net.msUntil(() -> !outcomes.isEmpty());
+        return outcomes.getFirst();
     }
 
     private List<Boolean> hold(Order order, int... validators) {

@@ -80,6 +80,11 @@ public record Account(
         return terms.get(at);
     }
 
+    /** Whether an order between these two listings left it suspended. */
+    boolean wasSuspended(int after, int before) {
+        return terms.stream().anyMatch(it -> it.suspended() && it.fromAuction() > after && it.fromAuction() <= before);
+    }
+
     long fundsCents(int auction) {
         long cents = balance.cents();
         for (int i = 0; i < payouts.size() && payouts.get(i).fromAuction() <= auction; i++) {

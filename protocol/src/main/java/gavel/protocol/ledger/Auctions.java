@@ -55,6 +55,20 @@ final class Auctions {
         return Optional.ofNullable(ended.get(id));
     }
 
+    /** The cancelled auction whose place this one took, if there is one. */
+    Optional<Ended> postponedBy(Digest id) {
+        String name = unsettled(id)
+                .map(it -> it.listing().name())
+                .orElseGet(() -> ended(id).orElseThrow().name());
+        long listedAt = unsettled(id)
+                .map(Auction::listedAt)
+                .orElseGet(() -> ended(id).orElseThrow().listedAt());
+        return endedInOrder.reversed().stream()
+                .filter(other -> other.listedAt() < listedAt && other.name().equals(name))
+                .findFirst()
+                .filter(other -> other.cancelled().isPresent());
+    }
+
     /** The height of the first listing whose bids are lines, or 0. */
     long linesAt() {
         return linesAt;

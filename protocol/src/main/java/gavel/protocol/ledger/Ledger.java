@@ -123,8 +123,30 @@ public final class Ledger {
         return auctions.hasLines(auction.listedAt());
     }
 
-    /** An account's keys in an auction that is unsettled or has ended. */
+    /**
+     * An account's keys in an auction that is unsettled or has ended. Clients carry no instruction into a listing that has a
+     * revoked key. So a bar that came too late for a cancelled listing, and too early for the next, shows as one there.
+     */
     public AuctionKeys keys(Account account, Digest auction) {
+        AuctionKeys keys = ownKeys(account, auction);
+        return Optional.of(auction)
+                .filter(_ -> account.terms().size() > 1 && keys.voided().isEmpty())
+                .flatMap(auctions::postponedBy)
+                .flatMap(cancelled -> barredBetween(account, cancelled.id(), auction))
+                .filter(barred -> !barred.equals(keys.key()))
+                .map(barred -> new AuctionKeys(keys.key(), List.of(barred), false))
+                .orElse(keys);
+    }
+
+    /** The cancelled listing's key, if that is revoked. After a suspension the account keeps its key, so {@link NoKey} stands in. */
+    private Optional<VerifyingKey> barredBetween(Account account, Digest cancelled, Digest next) {
+        AuctionKeys before = ownKeys(account, cancelled);
+        return !before.suspended() && account.wasSuspended(auctions.number(cancelled), auctions.number(next))
+                ? Optional.of(NoKey.after(cancelled))
+                : Optional.of(before.key()).filter(this::isRevoked);
+    }
+
+    private AuctionKeys ownKeys(Account account, Digest auction) {
         Account.Terms listed =
                 account.terms().size() == 1 ? account.terms().getFirst() : account.termsIn(auctions.number(auction));
         return AuctionKeys.of(
@@ -139,6 +161,15 @@ public final class Ledger {
     /** Whether an auction that closes after this time has a cut, or is settled. */
     public boolean hasCutAnAuctionAfter(long timeNs) {
         return auctions.hasCutOne(closeNs -> closeNs > timeNs);
+    }
+
+    /** Whether the order's date lets it void entries in an auction that closed before this time. */
+    public boolean reachesBack(Order order, long timeNs) {
+        return order.instruction().isUrgent()
+                && !(order.instruction() instanceof Instruction.Cancel)
+                && auctions.unsettled().stream()
+                        .anyMatch(auction ->
+                                auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */

@@ -48,7 +48,6 @@ class InsidersTest extends OnFourMachines {
     }
 
     @Test
-    @ExpectedToFail(value = "an order's date is the exchange's own word", withExceptions = AssertionError.class)
     void aSuspensionThatIsMadeUpInAnOutageAfterTheCloseVoidsNothing() {
         Entries bid = bid(day, anna, FUNDS);
         send(1, day, bid);
