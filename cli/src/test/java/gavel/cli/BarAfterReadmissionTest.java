@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A readmission ends every earlier attempt at a suspension, so the next one is no repeat of those. */
 class BarAfterReadmissionTest extends Market {
     @Test
-    @ExpectedToFail(value = "readmit leaves the note of the first attempt", withExceptions = AssertionError.class)
     void aNewSuspensionDoesNotAnswerForTheClosesBeforeIt() throws IOException {
         enrol("day");
         Ran attempt = weather.with(Weather.Fault.OUTAGE, () -> run("exchange suspend day"));

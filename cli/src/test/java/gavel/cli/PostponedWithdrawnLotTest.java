@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A withdrawal of lots is final, so a postponement must not undo it unasked. */
 class PostponedWithdrawnLotTest extends Market {
     @Test
-    @ExpectedToFail(value = "postpone lists whatever the file has", withExceptions = AssertionError.class)
     void aPostponementWithTheFirstFileDoesNotSellAWithdrawnLot() throws IOException {
         open("day");
         ok("exchange withdraw-lots day north");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.oracle.history.Played;
 import gavel.oracle.history.Shown;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {

@@ -188,6 +188,8 @@ public final class Validator {
         return self.liveness().living().stream()
                 .filter(it -> it == self.validator() ? votes() : self.liveness().voting(it))
                 .filter(it -> sealedEarly(it).isEmpty())
+                .filter(it -> self.host()
+                        .knows(self.shardPeers().get(it - 1), log.ledger().rules()))
                 .toList();
     }
 

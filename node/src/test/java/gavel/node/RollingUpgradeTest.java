@@ -108,6 +108,25 @@ class RollingUpgradeTest {
     }
 
     @Test
+    void aValidatorThatLacksTheAdoptedRulesCountsAsDown() throws Exception {
+        for (int validator = 1; validator <= nodes.size(); validator++) {
+            Node node = restart(validator, Protocols.OF_THIS_BUILD);
+            await("it is ready", () -> node.health().ready());
+        }
+        await(
+                "the rules change",
+                () -> nodes.stream().allMatch(node -> node.health().edition().isPresent()));
+        Node old = restart(4, new Protocols(OLD, OLD));
+        await(
+                "it believes that it is ready",
+                () -> old.health().ready() && old.health().voting() == 4);
+
+        assertThat(nodes.getFirst().health().voting()).isEqualTo(3);
+        assertThat(Doctor.examine(roster.config(1)).toString())
+                .contains("stopping this one leaves no quorum", "until they upgrade: v4");
+    }
+
+    @Test
     void aBuildWithNoVersionInCommonIsRefusedAndBothEndsSayWhy() throws Exception {
         restart(1, Protocols.OF_THIS_BUILD);
         Protocols foreign = new Protocols(LATER, LATER + 1);

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import java.nio.file.Path;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -29,6 +30,10 @@ import picocli.CommandLine.Parameters;
 final class BarOrders {
     private BarOrders() {}
 
+    private static Path attemptFile(ExchangeAction command, String account, String order) {
+        return command.besideKey(".gavel-unconfirmed").resolve(Names.check("account", account) + "." + order);
+    }
+
     /** A command that may void entries in open auctions. */
     abstract static class Barring extends UrgentAction {
         record Barred(
@@ -49,10 +54,8 @@ final class BarOrders {
          */
         final Exit bar(Client client, Optional<VerifyingKey> replacement, String whose, String done, String repeated) {
             Exchange exchange = client.exchange(key());
-            String order = Names.check("account", account)
-                    + replacement.map(_ -> ".revoke").orElse(".suspend");
-            FirstAttempt first =
-                    new FirstAttempt(besideKey(".gavel-unconfirmed").resolve(order), this::note);
+            FirstAttempt first = new FirstAttempt(
+                    attemptFile(this, account, replacement.isPresent() ? "revoke" : "suspend"), this::note);
             Outcome outcome = decided(
                     client.cluster(),
                     replacement.map(key -> exchange.revoke(account, key)).orElseGet(() -> exchange.suspend(account)),
@@ -154,11 +157,13 @@ final class BarOrders {
 
         @Override
         protected Exit run(Client client) {
-            return order(
+            Exit exit = order(
                     client,
                     new Instruction.Suspend(account, false),
                     account + " may bid in later auctions. It stays barred from those that the suspension reached.",
                     account + " was not suspended.");
+            FirstAttempt.forget(attemptFile(this, account, "suspend"), this::note);
+            return exit;
         }
     }
 

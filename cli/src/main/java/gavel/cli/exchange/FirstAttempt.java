@@ -43,6 +43,10 @@ final class FirstAttempt {
     }
 
     void forget() {
+        forget(file, tell);
+    }
+
+    static void forget(Path file, Consumer<String> tell) {
         try {
             Files.deleteIfExists(file);
         } catch (IOException _) {

@@ -229,7 +229,10 @@ final class Ready extends ClusterAction {
                 .filter(other -> other.said().shard() == said.shard())
                 .flatMap(other -> other.health().stream())
                 .toList();
-        String state = said.state();
+        String state =
+                process.health().filter(health -> health.isLeftBehindBy(shard)).isPresent()
+                        ? "must upgrade"
+                        : said.state();
         if (state.equals(READY) || state.equals(RECOVERING)) {
             state = process.health()
                     .map(health -> health.ready() ? said.state() : health.describe())

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The control room has its own copy of the old cluster file, and has given no command since the handover. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -23,9 +22,6 @@ class MissedBarAfterHandoverTest {
     private static final String SUSPEND = "exchange suspend anna --key @exchange.key --cluster @1/b/cluster.json";
 
     @Test
-    @ExpectedToFail(
-            value = "the old cluster's refusal deletes the note of the first attempt",
-            withExceptions = AssertionError.class)
     void aSuspensionThatMissedACloseFails(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String exchange = admin.ok("exchange create-key @exchange.key").strip();

@@ -75,7 +75,7 @@ public final class Doctor {
                 .forEach(process -> doctor.checkHeap(process.health().capacity()));
         answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
-        doctor.checkPeers(own, others);
+        doctor.checkPeers(own, others, healths(all));
         doctor.checkUplinks(all);
         doctor.checkClock(others);
         doctor.checkVersions(all);
@@ -259,8 +259,11 @@ public final class Doctor {
         return hosts == 1 && health.capacity().entries() < ShardLimits.entriesIn(Warmth.LEAST_HEAP_BYTES);
     }
 
-    private void checkPeers(Probe own, List<Probe> others) {
-        long voting = answered(others).filter(peer -> peer.health().ready()).count();
+    private void checkPeers(Probe own, List<Probe> others, List<Health> shard) {
+        List<Health> ready = healths(others).stream()
+                .filter(health -> health.ready() && !health.isLeftBehindBy(shard))
+                .toList();
+        int voting = ready.size();
         List<Probe> silent =
                 others.stream().filter(Probe.Silent.class::isInstance).toList();
         boolean down = answered(List.of(own))
@@ -268,10 +271,7 @@ public final class Doctor {
                         || process.health().outgrown()
                         || process.health().diskStalled());
         boolean enough = voting + (down ? 0 : 1) >= cluster.quorum();
-        boolean leavesQuorum = hearEachOther(answered(others)
-                .map(Probe.Answered::health)
-                .filter(Health::ready)
-                .toList());
+        boolean leavesQuorum = hearEachOther(ready);
         find(
                 "peers",
                 !enough
@@ -361,6 +361,7 @@ public final class Doctor {
                         .agreeWith(Protocols.OF_THIS_BUILD)
                         .isEmpty());
         String different = names(all, peer -> !peer.health().release().equals(Release.VERSION));
+        String behind = names(all, peer -> peer.health().isLeftBehindBy(healths(all)));
         if (!foreign.isEmpty()) {
             find(
                     "versions",
@@ -368,11 +369,21 @@ public final class Doctor {
                     "this release speaks %s, and has no version in common with %s",
                     Protocols.OF_THIS_BUILD,
                     foreign);
+        } else if (!behind.isEmpty()) {
+            find(
+                    "versions",
+                    Level.FAIL,
+                    "the rules have changed, and these count as down until they upgrade: %s",
+                    behind);
         } else if (!different.isEmpty()) {
             find("versions", Level.WARN, "a release other than %s is run by %s", Release.VERSION, different);
         } else {
             find("versions", Level.OK, "all that answer run release %s", Release.VERSION);
         }
+    }
+
+    private static List<Health> healths(List<Probe> probes) {
+        return answered(probes).map(Probe.Answered::health).toList();
     }
 
     private static boolean hears(Health health, int validator) {

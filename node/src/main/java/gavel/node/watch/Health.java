@@ -7,6 +7,7 @@ import gavel.node.Release;
 import gavel.node.net.Network;
 import gavel.node.net.Protocols;
 import gavel.node.store.DiskStore;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -26,7 +27,8 @@ import java.util.stream.IntStream;
  * @param diskStalled whether a write has waited for too long
  * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process
  * @param logConfirmed whether it has lately confirmed that its log is up to date. It is absent in a release before 5.0.0
- * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
+ * @param edition that of its ledger's rules, unless they are those of 4.0.0
+ * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early or lack the rules
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
  */
 public record Health(
@@ -43,6 +45,7 @@ public record Health(
         boolean diskStalled,
         List<Integer> unreachedShards,
         Optional<Boolean> logConfirmed,
+        Optional<Edition> edition,
         Warmth warmth,
         Capacity capacity,
         int voting,
@@ -94,6 +97,7 @@ public record Health(
                 self.store().isStalled(),
                 uplinks.unreachedShards(),
                 Optional.of(log.isConfirmed()),
+                validator.log().ledger().rules().field(),
                 warmth,
                 Capacity.ofThisProcess(),
                 voting.size(),
@@ -112,6 +116,11 @@ public record Health(
                 && !diskStalled
                 && voting >= quorum
                 && !lacksLog();
+    }
+
+    /** Whether the log has gone on under rules that its release lacks. It cannot know that itself, and may say that it is ready. */
+    public boolean isLeftBehindBy(List<Health> others) {
+        return others.stream().anyMatch(other -> !Protocols.edition(protocol).has(Edition.of(other.edition)));
     }
 
     boolean lacksLog() {

@@ -36,6 +36,7 @@ class HealthTest {
                 state.equals("waiting for its disk"),
                 List.of(),
                 Optional.of(!state.equals("cut off from the log")),
+                Optional.empty(),
                 Warmth.WARM,
                 Capacity.ofThisProcess(),
                 voting,
