@@ -59,6 +59,7 @@ class StaleAnswersTest {
             Urls.SUCCESSOR,
             Urls.HANDOVER,
             Urls.INHERITANCE,
+            Urls.RULES,
             Urls.barredKey(".*"),
             Urls.inheritedName(".*")));
 

@@ -1,6 +1,10 @@
 package gavel.client;
 
+import gavel.client.net.Call;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Edition;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
@@ -61,7 +65,7 @@ public final class Handover {
                             + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
         }
         CompletableFuture<Outcome> ordered = Futures.then(
-                recall(exchange),
+                Futures.then(heirHasTheRules(), _ -> recall(exchange)),
                 recalled -> recalled instanceof Outcome.Refused
                         ? CompletableFuture.completedFuture(recalled)
                         : exchange.order(Instruction.HandOver.to(heir.cluster())));
@@ -86,6 +90,36 @@ public final class Handover {
         return Futures.all(IntStream.range(0, heir.cluster().shards())
                 .mapToObj(this::requireRunning)
                 .toList());
+    }
+
+    /** So would one to a cluster that cannot read the final state. */
+    private CompletableFuture<Boolean> heirHasTheRules() {
+        if (heir.cluster().roster().rules() == Edition.NEWEST) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return Futures.then(
+                rules(old),
+                needed -> Futures.map(rules(heir), rules -> {
+                    if (!rules.has(needed)) {
+                        throw new ClusterException(
+                                false,
+                                "the next cluster has older rules than this one, so nothing was done: upgrade all its validators first");
+                    }
+                    return true;
+                }));
+    }
+
+    /** Validators on 4.0.0 refuse the question. */
+    private static CompletableFuture<Edition> rules(Client client) {
+        return Futures.orElse(
+                new Inquiry<>(
+                                client,
+                                0,
+                                Call.get(Urls.RULES),
+                                reply -> reply.as(Replies.Rules.class).edition())
+                        .agreed(),
+                error -> error instanceof ClusterException it && it.isRefusal(),
+                () -> CompletableFuture.completedFuture(Edition.V4));
     }
 
     private CompletableFuture<Boolean> requireRunning(int shard) {

@@ -2,11 +2,13 @@ package gavel.node;
 
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Fate;
+import gavel.client.Handover;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
@@ -17,10 +19,12 @@ import gavel.node.watch.Health;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.Roster;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Outcome;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -31,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,21 +114,56 @@ class RollingUpgradeTest {
 
     @Test
     void aValidatorThatLacksTheAdoptedRulesCountsAsDown() throws Exception {
-        for (int validator = 1; validator <= nodes.size(); validator++) {
-            Node node = restart(validator, Protocols.OF_THIS_BUILD);
-            await("it is ready", () -> node.health().ready());
-        }
-        await(
-                "the rules change",
-                () -> nodes.stream().allMatch(node -> node.health().edition().isPresent()));
+        upgradeAll();
         Node old = restart(4, new Protocols(OLD, OLD));
         await(
-                "it believes that it is ready",
-                () -> old.health().ready() && old.health().voting() == 4);
+                "it has recovered, and is heard",
+                () -> old.health().active()
+                        && !old.health().refilling()
+                        && nodes.getFirst().health().peers().getLast().alive());
 
         assertThat(nodes.getFirst().health().voting()).isEqualTo(3);
         assertThat(Doctor.examine(roster.config(1)).toString())
                 .contains("stopping this one leaves no quorum", "until they upgrade: v4");
+    }
+
+    @Test
+    void theLogDoesNotEndWhileTheNextClusterLacksItsRules(@TempDir Path folder) throws Exception {
+        upgradeAll();
+        Client old = network.client();
+        List<Roster.Member> members =
+                LocalRoster.create(folder, 2, 2, 1).roster().members();
+        LocalRoster next = new LocalRoster(
+                folder,
+                new Roster(
+                                "test",
+                                2,
+                                2,
+                                1,
+                                roster.roster().exchange(),
+                                Optional.of(old.cluster().id()),
+                                members)
+                        .under(Edition.V4));
+        try (Network heir = new Network(next.holdCeremony())) {
+            Handover handover = new Handover(old, LocalRoster.EXCHANGE, heir.client(), LocalRoster.EXCHANGE);
+            try (Node one = Node.start(next.config(1));
+                    Node two = Node.start(next.config(2), new Protocols(OLD, OLD))) {
+                await(
+                        "both are ready",
+                        () -> one.health().ready() && two.health().ready());
+                assertThatThrownBy(() -> handover.run().join()).hasMessageContaining("upgrade all its validators");
+                assertThat(old.reader().successor().join()).isEmpty();
+            }
+            try (Node one = Node.start(next.config(1));
+                    Node two = Node.start(next.config(2))) {
+                await(
+                        "both have the rules",
+                        () -> Stream.of(one.health(), two.health())
+                                .allMatch(health ->
+                                        health.ready() && health.edition().isPresent()));
+                assertThat(handover.run().join()).isEqualTo(new Outcome.Applied());
+            }
+        }
     }
 
     @Test
@@ -160,6 +200,16 @@ class RollingUpgradeTest {
                 .outcome()
                 .join();
         return listed.rules();
+    }
+
+    private void upgradeAll() throws Exception {
+        for (int validator = 1; validator <= nodes.size(); validator++) {
+            Node node = restart(validator, Protocols.OF_THIS_BUILD);
+            await("it is ready", () -> node.health().ready());
+        }
+        await(
+                "the rules change",
+                () -> nodes.stream().allMatch(node -> node.health().edition().isPresent()));
     }
 
     private Node restart(int validator, Protocols protocols) throws Exception {

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import java.nio.file.Path;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -19,6 +18,7 @@ import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

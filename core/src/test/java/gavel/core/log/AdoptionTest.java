@@ -140,17 +140,17 @@ class AdoptionTest {
     }
 
     @Test
-    void aSuccessorWithAnOldRosterInheritsTheRules() {
+    void aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules() {
         Market next = market.with(market.next(1).cluster.roster().under(Edition.V4));
         Ledger ledger = new Ledger(market.cluster);
         ledger.apply(List.of(adoption()));
         ledger.apply(List.of(market.order(Instruction.HandOver.to(next.cluster))));
         Instruction page = market.inheritance(ledger).getFirst();
-        assertThat(page.edition()).isEqualTo(Edition.V5);
 
         Ledger heir = new Ledger(next.cluster);
-        heir.apply(List.of(next.order(page)));
-        assertThat(heir.rules()).isEqualTo(Edition.V5);
+        assertThat(heir.judge(next.order(page))).isEqualTo(new Outcome.Refused(Refusal.BAD_INHERITANCE, ""));
+        heir.apply(List.of(adoption()));
+        assertThat(heir.judge(next.order(page))).isEqualTo(new Outcome.Applied());
     }
 
     private Command adoption() {

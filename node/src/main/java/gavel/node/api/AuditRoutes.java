@@ -92,6 +92,13 @@ final class AuditRoutes {
         CurrentLedger.read(backend, request, () -> request.reply(Replies.BarredKey.of(backend.ledger(), key)));
     }
 
+    void rules(Request request) {
+        CurrentLedger.read(
+                backend,
+                request,
+                () -> request.reply(new Replies.Rules(backend.ledger().rules())));
+    }
+
     void inheritance(Request request) {
         CurrentLedger.read(
                 backend,

@@ -623,6 +623,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Handover"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/rules:
+    get:
+      operationId: rules
+      summary: The edition of the ledger's rules
+      responses:
+        "200":
+          description: It has no proof, so believe 2q - n validators.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Rules"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/inheritance:
     get:
       operationId: inheritance
@@ -1809,6 +1820,11 @@ components:
       properties:
         lot: {type: integer}
         page: {type: integer}
+    Replies.Rules:
+      type: object
+      required: [edition]
+      properties:
+        edition: {$ref: "#/components/schemas/Edition"}
     Replies.SnapshotPage:
       type: object
       required: [bytes]

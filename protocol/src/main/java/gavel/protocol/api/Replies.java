@@ -1,6 +1,7 @@
 package gavel.protocol.api;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.Account;
@@ -97,6 +98,9 @@ public final class Replies {
 
     /** What a client needs to follow this cluster's handover, if it has made one. */
     public record Handover(Optional<HandoverProof> proof) {}
+
+    /** The edition of the ledger's rules. */
+    public record Rules(Edition edition) {}
 
     /** Whether this cluster has yet to take over from the one before it. */
     public record Inheritance(boolean awaited) {}

@@ -39,6 +39,7 @@ public final class Urls {
     public static final String HEIGHT = "/v1/log/height";
     public static final String SUCCESSOR = "/v1/log/successor";
     public static final String HANDOVER = "/v1/log/handover";
+    public static final String RULES = "/v1/log/rules";
     public static final String INHERITANCE = "/v1/log/inheritance";
 
     private Urls() {}

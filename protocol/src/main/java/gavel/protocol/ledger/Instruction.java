@@ -70,13 +70,10 @@ public sealed interface Instruction extends Order.Content {
         return this instanceof ListAuctionV1 || this instanceof SuspendV1 || this instanceof RecallV1;
     }
 
-    /** What a validator or a client must know to read it. Only another cluster's roster or state can be ahead of the ledger. */
+    /** What a validator or a client must know to read it. Only another cluster's roster can be ahead of the ledger. */
     default Edition edition() {
         return switch (this) {
             case HandOver next -> next.roster().rules();
-            case Inherit first
-            when first.page() == 0
-                    && Snapshot.edition(first.bytes()).has(first.roster().rules()) -> Snapshot.edition(first.bytes());
             case Inherit page -> page.roster().rules();
             default -> Edition.V4;
         };

@@ -389,14 +389,7 @@ public final class Ledger {
                 publish.copies().forEach(copy -> get(copy.auction()).addBlind(copy));
             case Command.HoldShard(Digest id, int shard, var _) -> get(id).hold(shard);
             case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement);
-            case Command.AdoptRules adopt -> adopt(adopt.edition());
-        }
-    }
-
-    /** From the block that is being applied. */
-    void adopt(Edition edition) {
-        if (!rules().has(edition)) {
-            v5At = height;
+            case Command.AdoptRules _ -> v5At = height;
         }
     }
 

@@ -3,7 +3,6 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
@@ -118,11 +117,9 @@ final class OrderRules {
     private Ruling inherit(Instruction.Inherit order, AccountOrders draft) {
         return succession.inherit(
                 order,
+                ledger.rules(),
                 last -> draft.inherit(last.accounts()).and(() -> {
-                    last.v5().ifPresent(v5 -> {
-                        ledger.adopt(Edition.V5);
-                        orders.oldReferences().restore(v5.oldReferences());
-                    });
+                    last.v5().ifPresent(v5 -> orders.oldReferences().restore(v5.oldReferences()));
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
                     last.lines().ifPresent(lines -> accounts.allow(lines.allowances()));

@@ -25,7 +25,8 @@ public enum Refusal {
             "the next cluster needs the next epoch, a roster that names this cluster, and a key made for its members"),
     HANDED_OVER("this cluster has handed over to the next epoch"),
     NOT_INHERITED("this cluster has not yet taken over the previous epoch's accounts"),
-    BAD_INHERITANCE("this is not the next page of a certified final state that names this cluster"),
+    BAD_INHERITANCE(
+            "this is not the next page of a certified final state that names this cluster, or it has rules that this cluster gets only once its validators have upgraded"),
     OTHER_RESERVES(
             "the auction is listed already, with other reserves or from another folder. Those reserves stand; to change them, postpone it to another close"),
     NO_ROOM(

@@ -116,11 +116,6 @@ public record Snapshot(
         return Wire.decode(Snapshot.class, whole.rewind().limit(length + omittedBytes(whole.getInt(0))));
     }
 
-    /** What a reader of the snapshot that starts with this page must know. */
-    static Edition edition(byte[] firstPage) {
-        return firstPage.length >= Integer.BYTES && ByteBuffer.wrap(firstPage).getInt() >= 6 ? Edition.V5 : Edition.V4;
-    }
-
     /** Its encoding, in pieces that each fit a message. */
     public List<byte[]> pages() {
         byte[] whole = Wire.encode(this);

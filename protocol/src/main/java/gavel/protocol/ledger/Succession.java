@@ -2,6 +2,7 @@ package gavel.protocol.ledger;
 
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Succession {
     /** Enough for a ledger at every limit, with 40 million old references. */
     private static final int MAX_PAGES = 256;
+
+    private static final int MAX_PAGES_IN_V4 = 96;
 
     private final Cluster cluster;
     private final List<byte[]> pages = new ArrayList<>();
@@ -95,13 +98,17 @@ final class Succession {
         return Ruling.applied(() -> successor = Optional.of(next.id()));
     }
 
-    /** @param takeOver rules on the whole state, once its last page is here */
-    Ruling inherit(Instruction.Inherit order, Function<Snapshot, Ruling> takeOver) {
+    /**
+     * Under the rules of 4.0.0 it refuses a state that that release cannot read, since such a refusal may be in the log.
+     *
+     * @param takeOver rules on the whole state, once its last page is here
+     */
+    Ruling inherit(Instruction.Inherit order, Edition rules, Function<Snapshot, Ruling> takeOver) {
         Cluster previous = neighbour(order.roster(), order.key(), -1, Refusal.BAD_INHERITANCE);
         Checkpoint last = order.last().checkpoint();
         require(last.successor().equals(Optional.of(cluster.id()))
                 && cluster.roster().predecessor().map(previous.id()::equals).orElse(true)
-                && last.pages().size() <= MAX_PAGES
+                && last.pages().size() <= (rules.has(Edition.V5) ? MAX_PAGES : MAX_PAGES_IN_V4)
                 && last.hasPage(order.page(), order.bytes())
                 && order.last().verify(previous));
         if (predecessor.isPresent()) {
@@ -121,7 +128,9 @@ final class Succession {
                 pages.addAll(received);
             });
         }
-        return takeOver.apply(decode(received)).and(() -> restore(Optional.of(previous.id()), Optional.empty()));
+        Snapshot state = decode(received);
+        require(state.v5().isEmpty() || rules.has(Edition.V5));
+        return takeOver.apply(state).and(() -> restore(Optional.of(previous.id()), Optional.empty()));
     }
 
     void restore(Optional<Digest> from, Optional<Digest> to) {
