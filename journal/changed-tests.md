@@ -73,3 +73,7 @@ The two marked cases of `LastMomentsTest` for an outage and a restart now send t
 - `PaperAuction` calls `LotHistory` in place of its own copy of the rules. The simulator's changes now carry marks and move between lines, so its seeds mean other days.
 - In `lines.test.ts`, a set with no commit shows its new line, and the test of a plain bid's changes seals that bid without a clock.
 - A rehearsal's rows have marks, and half of its final withdrawals go by mark. Its checker is unchanged.
+
+## Withdrawn lots in a postponement
+
+One case each of `WithdrawLotsTest` and `StaleAnswersTest` relied on `postpone` [listing a withdrawn lot again](bugs/postpone-relists-withdrawn-lots.md) unasked. They now give `--relist`, and check what they did before.

@@ -16,7 +16,7 @@ So the rules change at one block, `AdoptRules`. A ledger's edition is that of it
 | **14 votes, each given once all 21 are ready, or a week after 15 are** | built |
 
 No rule has both properties without a clock. Six liars that claim 4.0.0 beside 15 honest upgraded validators look just like six honest ones on 4.0.0 beside 9 honest and 6 lying "upgraded" ones.
-The first case must go ahead some day, so the second does too. After the week, results there need the liars' help until the six upgrade. Nothing is lost: a process on 4.0.0 stops before the block and is not ready.
+The first case must go ahead some day, so the second does too. After the week, results there need the liars' help until the six upgrade. Nothing is lost: a process on 4.0.0 stops before the block and [counts as down](bugs/left-behind-validator-counts-as-ready.md).
 Seven validators that lag are waited for without end. The week's start is on disk, and one wrong clock gives only one vote.
 
 A new cluster's roster names the edition, and its id covers that. Its ceremony needs every member to read the roster, so all are on 5.0.0.
@@ -26,7 +26,7 @@ Adopting at the first start was rejected: the first listing would race the block
 
 A new roster has a field that 4.0.0 cannot decode, and the handover is how a lost validator is replaced. So that order does not wait for the block.
 It is taken once a quorum has upgraded and fewer than 7 live validators have not, since 7 would make the client believe that it was malformed.
-Liars could feign the upgrade and stall that order until the rest upgrade. A successor whose roster 4.0.0 made takes the edition with the state that it inherits.
+Liars could feign the upgrade and stall that order until the rest upgrade. A successor whose roster 4.0.0 made [must adopt the rules first](bugs/handover-to-unupgraded-heir.md).
 
 ## Clients
 

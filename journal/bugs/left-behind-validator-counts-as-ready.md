@@ -1,10 +1,11 @@
-# A validator that the new rules have left behind counts as ready
+# A validator that lacked the adopted rules counted as ready
 
-**Found by** an independent model tester of the operator's tools. It is not fixed.
+**Found by** an independent model tester of the operator's tools, soon after [editions](../editions.md) were added. No release had it.
 
-**How it shows.** Three of four validators upgrade, and a week later adopt `v5`. The fourth, on 4.0.0, stays at log height 0 while the others reach 7. `exchange ready` still gives one to spare, and `doctor` says that stopping
-another leaves a quorum. Once that one has stopped, `bid place` fails, and `exchange ready` exits with 0.
+**How it showed.** The week passed with one of four validators on 4.0.0. `doctor` and `exchange ready` said that another could stop. When it did, no bid was taken.
 
-**Cause.** 4.0.0 does not report whether its log is confirmed, and `Health.lacksLog` takes that silence for a yes. Neither `Ready` nor `Doctor` compares a process's protocol with the ledger's edition.
+**Cause.** 4.0.0 cannot decode the blocks that it lacks, and goes on saying that it is ready. The first trial missed that, because its old process had an empty disk and was still refilling.
 
-**Test.** `LeftBehindTest`, which is expected to fail. It covers `doctor`, with a stand-in for the old release.
+**Fix.** Peers no longer count such a process as voting. `/health` gives the ledger's edition, and both commands compare each process's protocol with that. Its own `/health/ready` is 4.0.0's, and cannot be changed.
+
+**Test.** `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.

@@ -24,4 +24,7 @@ To ask how much room there is just then was rejected, since bids can take it bet
 So a fix must keep the room from the bids, from the cancellation until the listing. That time has no bound: in an outage the cancellation must hold by itself, and the listing comes only when the command is given again, which may be never.
 Bids and withdrawals in an auction that is open would then be answered `busy` for the sake of one that may not come. A listing can wait and a bid cannot, so the bids get the room.
 
+One order that both cancels and lists was weighed once [rules could change](../editions.md), and not built. With a quorum it gains only the moment between two orders, which the sixteenth covers unless the command dies.
+Held through an outage, it could be logged after its new close. The ledger has no clock, so that auction would settle with no bids, publish the reserves and end the traders' waiting bids.
+
 **Test, expected to fail.** `SmallHeapTest.aPostponementIsListedHoweverManyBidsComeBetweenItsOrders`.

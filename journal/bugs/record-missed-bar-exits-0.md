@@ -13,3 +13,6 @@
 **Cost.** A synced file before the order, and a few reads after it. If those fail, the command exits with 3 and says that the order has taken effect.
 
 **Test.** `MissedBarTest`.
+
+**No fix for another machine.** If the first attempt reached no validator, the cluster and a second machine are exactly as they would be with no attempt. So the command there cannot exit with 1 for this repeat and with 0 for a routine suspension after a close.
+It names that close in both cases. `MissedBarElsewhereTest` is expected to fail.

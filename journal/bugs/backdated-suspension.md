@@ -1,0 +1,18 @@
+# The exchange could backdate a suspension in an outage
+
+**Found by** an independent model reader of the promises.
+
+**Cause.** Until an auction's first cut, an order was in time by the date that the exchange gave it. In an outage that can be hours.
+
+**Fix.** From 10 s after a close, a validator neither takes nor holds a new suspension, revocation or withdrawal of lots that is dated before it. It answers `busy` until the cut, and the order is then logged as having missed.
+No rule of the ledger changed, but a validator on 4.0.0 still takes such an order.
+
+**Cost.** An honest order that reaches nobody until then no longer races the cut. A program that goes on sending it gets it held for later auctions only by signing it anew, as a repeated command does.
+
+**Tests.** `InsidersTest.aSuspensionThatIsMadeUpInAnOutageAfterTheCloseVoidsNothing`, and `HeldBarsTest`.
+
+## With a liar's help there is no fix
+
+A validator still takes the order from a peer. Suppose that 8 honest validators held an order before the close, so that the exchange was told it will hold, and that 7 of them are now down.
+The 14 that are up must publish, and must log it first, on the word of one. They see the same if that one lies and the order is new.
+Asking for 7 witnesses would therefore lose orders that were promised, or stop results with 14 up. `HeldBarsTest.aLiarCannotBringInOneThatIsBackdated` is expected to fail.

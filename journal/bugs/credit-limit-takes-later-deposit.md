@@ -1,0 +1,15 @@
+# A charge under a credit limit can take a later auction's deposit
+
+**How it shows.** An account has 600. One machine bids 400 under a credit limit, and another, which has not seen that, puts down 500 in a later auction. Both get receipts, the first wins, and the second is unfunded.
+
+**No design honours both receipts.** The money covers only one, so one would have to be refused. Had the first amount been 100, both would fit and must be taken.
+Validators see the same in both cases, and any rule that told them apart would let them test a sealed amount before the close.
+
+| option | why not |
+| --- | --- |
+| the limit leaves out what later auctions hold | it makes the other acknowledged bid unfunded. It also needs an agreed figure from an auction that has no cut, and no deposit could be raised until the settlement |
+| a bid under a limit holds all the account's funds | a trader whose bids fit could not bid in two auctions |
+
+A client that has read both auctions refuses the second bid.
+
+**Test, expected to fail.** `UnhonouredReceiptsTest.aChargeUnderACreditLimitDoesNotTakeALaterAuctionsDeposit`.
