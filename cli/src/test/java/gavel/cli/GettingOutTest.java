@@ -38,7 +38,6 @@ class GettingOutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "validators hold the deposit of a lapsed change", withExceptions = AssertionError.class)
     void aChangeThatHasLapsedHoldsNoFunds() throws Exception {
         Player player = new Player(venue, "lapsed", 500, close);
         String side = player.listSide();
@@ -51,7 +50,6 @@ class GettingOutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the refused book's rows use up the changes", withExceptions = AssertionError.class)
     void pricesCanBeLoweredAfterABookThatPassedTheAllowance() throws Exception {
         give(0, refused, refused.home, book("north,90,\nsouth,90,"));
         refused.awaitCounted();

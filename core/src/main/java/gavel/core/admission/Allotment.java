@@ -28,6 +28,7 @@ public final class Allotment {
     private final Supplier<Book> book;
     private final IntToLongFunction committedCents;
     private final IntSupplier free;
+    private final Runnable onWalk;
     private final HeapSpace heap;
     private final KeptRoom kept;
     private final Room.Lease lease;
@@ -42,6 +43,7 @@ public final class Allotment {
     /**
      * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
      * @param free the room left in this validator's lanes
+     * @param onWalk called when the book may have begun one
      */
     public Allotment(
             Self self,
@@ -49,13 +51,15 @@ public final class Allotment {
             Supplier<Book> book,
             IntToLongFunction committedCents,
             Room room,
-            IntSupplier free) {
+            IntSupplier free,
+            Runnable onWalk) {
         this.shard = self.shard();
         this.shards = self.cluster().shards();
         this.bidders = bidders;
         this.book = book;
         this.committedCents = committedCents;
         this.free = free;
+        this.onWalk = onWalk;
         this.heap = self.heapSpace();
         this.kept = new KeptRoom(
                 ShardLimits.entriesIn(self.host().heapBytes()),
@@ -81,6 +85,11 @@ public final class Allotment {
         Room.Need need = need(account, entry, slot, effect, index);
         Room.Supply supply = supply(index);
         Optional<Reason> refusal = objection(account, effect, need, supply);
+        if (refusal.equals(Optional.of(Reason.BUSY))) {
+            book.get().weigh(slot, entry);
+            onWalk.run();
+            refusal = objection(account, book.get().effect(slot, entry, 0), need, supply);
+        }
         if (refusal.isEmpty()) {
             lease.take(need, supply);
             if (effect.kind() == Book.Kind.BID) {
@@ -112,7 +121,7 @@ public final class Allotment {
     }
 
     private static boolean isForRoom(Reason refusal) {
-        return refusal != Reason.INSUFFICIENT_FUNDS;
+        return refusal == Reason.NO_ROOM || refusal == Reason.TOO_MANY_BIDS;
     }
 
     /** Charges for an entry of this validator's lane in an earlier boot. */
@@ -130,8 +139,8 @@ public final class Allotment {
     }
 
     private Optional<Reason> objection(int account, Book.Effect effect, Room.Need need, Room.Supply supply) {
-        if (!effect.isCopy() && hasUsedAllowance(account, need.key(), effect.kind())) {
-            return Optional.of(Reason.TOO_MANY_BIDS);
+        if (effect.leastAllowance() > allowances().of(bidders.get().name(account))) {
+            return Optional.of(effect.needsWeighing() ? Reason.BUSY : Reason.TOO_MANY_BIDS);
         }
         if ((effect.kind() == Book.Kind.BID || effect.kind() == Book.Kind.CHANGE)
                 && heap.isFull()
@@ -144,17 +153,7 @@ public final class Allotment {
                     effect.kind() == Book.Kind.GUARD && !need.ofAnEmptyBook() ? Reason.TOO_MANY_BIDS : Reason.NO_ROOM);
         }
         long freeCents = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);
-        return effect.addedCents() > Math.max(freeCents, 0) ? Optional.of(Reason.INSUFFICIENT_FUNDS) : Optional.empty();
-    }
-
-    /** Changes may go on for as many again, so that an account which has used its allowance can lower every price. */
-    private boolean hasUsedAllowance(int account, VerifyingKey key, Book.Kind kind) {
-        long allowance = allowances().of(bidders.get().name(account));
-        return switch (kind) {
-            case BID -> book.get().bidCount(key) >= allowance;
-            case CHANGE -> book.get().bidCount(key) >= 2 * allowance;
-            case WITHDRAWAL, GUARD, COMMIT -> false;
-        };
+        return effect.addedCents() > Math.max(freeCents, 0) ? Optional.of(effect.needsWeighing() ? Reason.BUSY : Reason.INSUFFICIENT_FUNDS) : Optional.empty();
     }
 
     private Room.Need need(int account, Entries entry, Digest slot, Book.Effect effect, int index) {

@@ -1,5 +1,10 @@
 package gavel.core.admission;
 
+import gavel.core.lane.ShardLimits;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import gavel.protocol.bid.Line;
+import gavel.core.admission.Scales.Gain;
 import static gavel.core.admission.LineTops.NONE;
 import static gavel.core.admission.LineTops.WITHDRAWN;
 
@@ -27,10 +32,10 @@ import java.util.OptionalInt;
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
- * So does the line of a conditional change, until that is overridden. A bid holds nothing once a later entry with its
+ * {@link Conditions} judges the conditional changes. A bid holds nothing once a later entry with its
  * {@link Marks mark} is sure to count.
  *
- * <p>A set holds nothing until it is committed, so one that was stopped is in nobody's way. Its members and its commit are judged
+ * <p>A set takes neither funds nor allowance until it is committed, so one that was stopped is in nobody's way. Its members and its commit are judged
  * by what the key would hold with the set in place of its present bids.
  *
  * <p>A sweep or a commit that reaches many lines frees their deposits only as its {@link PendingWalks walk} goes on.
@@ -61,8 +66,10 @@ public final class Book implements DepositCounter {
      *
      * @param isCopy whether its slot is in the book already. Its kind is then the one that it had when it came
      * @param addedCents how much more its key would hold. For a part of a set that is once the set counts
+     * @param leastAllowance the least with which its key may send it
+     * @param needsWeighing whether those two may be too high, until the commit has its members and has been {@linkplain #weigh weighed}
      */
-    record Effect(Kind kind, boolean isCopy, long addedCents) {}
+    record Effect(Kind kind, boolean isCopy, long addedCents, int leastAllowance, boolean needsWeighing) {}
 
     /** A line's doubts that override its top: the greatest of them, their largest deposit as a top has it, and any mark that all have. */
     private record Doubt(Precedence greatest, long cents, int mark) {
@@ -74,9 +81,6 @@ public final class Book implements DepositCounter {
         }
     }
 
-    /** A commit's own work must be bounded, so the tally alone judges the rest. */
-    private static final int MEMBERS_WEIGHED = 256;
-
     private final SlotIndex slots;
     private final boolean holdsDeposits;
     private final boolean hasMarks;
@@ -86,6 +90,8 @@ public final class Book implements DepositCounter {
     private final Marks marks;
     private final PendingWalks walks = new PendingWalks();
     private final Floors floors;
+    private final Conditions conditions;
+    private final Scales scales = new Scales(walks);
     /** The sets that sweep once they are whole. */
     private final BitSet sweepingSets = new BitSet();
 
@@ -112,6 +118,7 @@ public final class Book implements DepositCounter {
         this.hasMarks = LotHistory.hasMarks(rules);
         this.marks = new Marks(lines, salt, overflow);
         this.floors = new Floors(lines, walks, this::cover);
+        this.conditions = new Conditions(lines, floors, marks, salt, overflow);
     }
 
     @Override
@@ -147,40 +154,88 @@ public final class Book implements DepositCounter {
 
     /** It changes nothing, so the entry need not have been checked. */
     Effect effect(Digest slot, Entries entries, int index) {
-        if (entries.isCommit(index)) {
-            return new Effect(Kind.COMMIT, has(slot), has(slot) ? 0 : addedByItsSet(entries, index));
-        }
         Precedence precedence = entries.precedence(index, slot);
         if (has(slot)) {
-            return new Effect(kind(precedence, tookBackABid.get(slots.find(slot))), true, 0);
+            Kind kind = entries.isCommit(index) ? Kind.COMMIT : kind(precedence, tookBackABid.get(slots.find(slot)));
+            return new Effect(kind, true, 0, 0, false);
         }
-        int line = lines.find(keys.find(entries.key(index)), entries.lot(index), entries.line(index, slot));
-        long cents = depositCents(entries, index);
-        return new Effect(
-                kind(precedence, takesBackABid(line, precedence, entries, index)),
-                false,
-                entries.isMember(index) ? addedByItsSet(entries, index) : addedTo(line, precedence, cents));
-    }
-
-    private long addedTo(int line, Precedence precedence, long cents) {
-        return rises(line, precedence) ? Math.max(0, cents - heldCents(line)) : 0;
-    }
-
-    /** Only its commit shows that a set is no book, and leaves the key's other lines standing. */
-    private long addedByItsSet(Entries entries, int index) {
         int key = keys.find(entries.key(index));
-        int set = sets.find(key, entries.revision(index), entries.tag(index));
-        long asABook = sets.cents(set) + liveCents(entries, index) - keys.get(key, Sum.HELD_CENTS);
-        if (!entries.isCommit(index) || entries.scope(index).equals(Scope.SWEEP)) {
-            return Math.max(0, asABook);
+        if (entries.isCommit(index)) {
+            return effectOfCommit(key, slot, entries, index);
         }
-        long lineByLine = sets.waiting(set)
-                .limit(MEMBERS_WEIGHED)
-                .mapToObj(sets::member)
-                .filter(member -> !withdrawnLots.get(lines.lot(member.line())))
-                .mapToLong(member -> addedTo(member.line(), precedence(asTop(member)), member.deposit()))
-                .reduce(0, (sum, cents) -> Math.min(sum + cents, MAX_HELD_CENTS));
-        return Math.max(asABook, lineByLine);
+        int line = lines.find(key, entries.lot(index), entries.line(index, slot));
+        Kind kind = kind(precedence, takesBackABid(line, precedence, entries, index));
+        int set = entries.isMember(index) ? sets.find(key, precedence.revision(), precedence.tag()) : NONE;
+        // Until its commit is judged, a set may be a book that ends all the key's other bids.
+        boolean mayEndAll = entries.isMember(index) && !sets.isCommitted(set);
+        long addedCents = entries.isMember(index)
+                ? sets.cents(set) + liveCents(entries, index) - (mayEndAll ? keys.get(key, Sum.HELD_CENTS) : 0)
+                : rises(line, precedence) ? depositCents(entries, index) - heldCents(line) : 0;
+        int bids = bidsWith(key, set) + 1;
+        int newBids = kind == Kind.CHANGE ? 0 : mayEndAll ? sets.uncountedBids(set) + 1 : bids;
+        return new Effect(
+                kind, false, Math.max(0, addedCents), precedence.withdrawal() ? 0 : leastAllowance(newBids, bids), false);
+    }
+
+    private Effect effectOfCommit(int key, Digest slot, Entries entries, int index) {
+        int set = sets.find(key, entries.revision(index), entries.tag(index));
+        Optional<Scales.Weight> weight = scales.of(key, new Scales.Commit(slot, sets.arrived(set)));
+        boolean endsAll = entries.scope(index).equals(Scope.SWEEP) && entries.revision(index) > keys.get(key, Sum.LATEST);
+        Gain most = new Gain(sets.cents(set) - (endsAll ? keys.get(key, Sum.HELD_CENTS) : 0), sets.uncountedBids(set));
+        Gain gain = weight.map(Scales.Weight::gain).orElse(most);
+        long addedCents = Math.max(0, endsAll ? most.cents() : gain.cents());
+        // Members in other lanes come a moment late. An empty book has just one, and must never wait.
+        int count = entries.commit(index).count();
+        int missing = count == 1 ? 0 : Math.clamp((long) count - sets.arrived(set), 0, ShardLimits.ENTRIES_PER_SHARD);
+        int bids = most.bids() + missing == 0 ? 0 : bidsWith(key, set) + missing;
+        return new Effect(
+                Kind.COMMIT,
+                false,
+                addedCents,
+                leastAllowance(addedCents > 0 || gain.bids() + missing > 0 ? bids : 0, bids),
+                missing > 0 || weight.filter(it -> it.version() == version(key)).isEmpty());
+    }
+
+    /** Changes may go on for as many again, so that an account which has used its allowance can lower every price. */
+    private static int leastAllowance(int asNewBids, int asChanges) {
+        return Math.max(asNewBids, Math.ceilDiv(asChanges, 2));
+    }
+
+    private int bidsWith(int key, int set) {
+        return (int) keys.get(key, Sum.BIDS) + sets.uncountedBids(set);
+    }
+
+    private long version(int key) {
+        return keys.get(key, Sum.BIDS) + keys.get(key, Sum.CHANGES);
+    }
+
+    /** Begins to find the exact effect of a sound commit. */
+    void weigh(Digest slot, Entries commit) {
+        int key = keys.find(commit.key(0));
+        int set = sets.find(key, commit.revision(0), commit.tag(0));
+        long sweepsBelow = commit.scope(0).equals(Scope.SWEEP) ? commit.revision(0) : 0;
+        IntPredicate isSwept = line ->
+                !showsAPlainBid(line) && lines.top(line).map(Top::revision).orElse(0L) < sweepsBelow;
+        Scales.Part swept = new Scales.Part(
+                () -> sweepsBelow == 0 ? IntStream.empty() : lines.ofKey(key),
+                line -> isSwept.test(line) ? ending(line) : Gain.NOTHING);
+        Scales.Part members = new Scales.Part(() -> sets.waiting(set), number -> {
+            StagedSets.Member member = sets.member(number);
+            return rises(member.line(), precedence(asTop(member)))
+                    ? placing(member).plus(isSwept.test(member.line()) ? Gain.NOTHING : ending(member.line()))
+                    : Gain.NOTHING;
+        });
+        scales.weigh(key, new Scales.Commit(slot, sets.arrived(set)), version(key), List.of(swept, members));
+    }
+
+    private Gain ending(int line) {
+        return new Gain(-heldCents(line), topIsABid(line) ? -1 : 0);
+    }
+
+    private Gain placing(StagedSets.Member member) {
+        return member.deposit() == WITHDRAWN || marks.ends(member.mark(), sets.revision(member.set()))
+                ? Gain.NOTHING
+                : new Gain(withdrawnLots.get(lines.lot(member.line())) ? 0 : member.deposit(), 1);
     }
 
     private static Kind kind(Precedence precedence, boolean takesBackABid) {
@@ -248,13 +303,20 @@ public final class Book implements DepositCounter {
         int key = keys.add(entries.key(index));
         boolean isNew = !seen.get(number);
         seen.set(number);
+        if (entries.isCommit(index) && isNew && !isCertain) {
+            holdForCommit(key, slot, entries.only(index));
+        }
         Precedence precedence = entries.precedence(index, slot);
         Scope scope = entries.scope(index);
         boolean isByMark = isByMark(entries, index);
         boolean waits = precedence.tag() != Entries.NO_TAG || (scope instanceof Scope.Conditional && !isByMark);
         int set = waits ? sets.set(key, precedence.revision(), precedence.tag()) : NONE;
         boolean sweeps = isCertain && scope.equals(Scope.SWEEP);
-        if (entries.isCommit(index) || isByMark) {
+        if (!entries.isMember(index)) {
+            long revision = entries.isPlain(index) ? Long.MAX_VALUE : precedence.revision();
+            keys.add(key, Sum.LATEST, Math.max(0, revision - keys.get(key, Sum.LATEST)));
+        }
+        if (entries.isCommit(index) || scope instanceof Scope.Conditional) {
             boolean isDoubted = !isCertain && (isNew || doubtedOnNoLine.get(number));
             keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedOnNoLine.get(number)));
             doubtedOnNoLine.set(number, isDoubted);
@@ -272,7 +334,7 @@ public final class Book implements DepositCounter {
             boolean hasMark = hasMarks && entries.mark(index) != Entries.NO_MARK && !entries.isPlain(index);
             int mark = hasMark ? marks.add(line, entries.mark(index)) : NONE;
             if (isNew) {
-                keys.add(key, Sum.BIDS, precedence.withdrawal() ? 0 : 1);
+                keys.add(key, Sum.BIDS, precedence.withdrawal() || entries.isMember(index) ? 0 : 1);
                 keys.add(key, Sum.CHANGES, (line < knownLines ? 1 : 0) + (hasMark && mark < knownMarks ? 1 : 0));
                 tookBackABid.set(number, takesBackABid(line, precedence, entries, index));
             }
@@ -286,14 +348,20 @@ public final class Book implements DepositCounter {
             int doubtedLines = doubts.size();
             if (set != NONE) {
                 if (isNew) {
-                    stage(line, entry, mark, entries.isMember(index));
-                    sets.addCents(set, liveCents(entries, index));
+                    stage(line, entry, mark, scope);
+                    if (entries.isMember(index) && !precedence.withdrawal()) {
+                        sets.addBid(set, liveCents(entries, index));
+                    }
+                }
+                if (isCertain && scope instanceof Scope.Conditional) {
+                    conditions.confirm(line, precedence.revision());
                 }
             } else if (isCertain) {
                 raise(line, entry, mark, true);
             } else if (rises(line, precedence)) {
                 doubts.merge(line, new Doubt(precedence, entry.deposit(), mark), Doubt::and);
             }
+            conditions.judge(line, doubt(line).isPresent());
             keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
             keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
             if (!entries.isMember(index)) {
@@ -301,14 +369,47 @@ public final class Book implements DepositCounter {
             }
         }
         if (set != NONE) {
+            if (entries.isCommit(index) || sets.isCommitted(set)) {
+                keys.add(key, Sum.BIDS, sets.takeUncountedBids(set));
+            }
             if (sets.isWhole(set)) {
                 walks.begin(key, new Walk(() -> sets.takeWaiting(set), member -> release(key, sets.member(member))));
                 if (sweepingSets.get(set)) {
                     sweep(key, Floors.EVERY_LOT, precedence.revision(), number);
                 }
             }
+            if (entries.isCommit(index) && isCertain) {
+                freeForCommit(key, new Top(precedence.revision(), number, set, WITHDRAWN));
+            }
         } else if (sweeps) {
             sweep(key, entries.lot(index), precedence.revision(), number);
+        }
+    }
+
+    /** A commit that the cut may leave out holds what it would add, as a doubt on a line that no entry can name. */
+    private void holdForCommit(int key, Digest slot, Entries entry) {
+        Precedence commit = entry.precedence(0, slot);
+        // A book's sum is nearly always exact. A small set's costs less to make so than its signature does.
+        if (!entry.scope(0).equals(Scope.SWEEP) && sets.arrived(sets.find(key, commit.revision(), commit.tag())) < PendingWalks.TURN) {
+            weigh(slot, entry);
+        }
+        long addedCents = effectOfCommit(key, slot, entry, 0).addedCents();
+        scales.forget(key);
+        if (addedCents > 0) {
+            int line = lines.add(key, Floors.EVERY_LOT, new Line(commit.revision(), commit.tag()));
+            if (doubt(line).isEmpty() && lines.top(line).isEmpty()) {
+ doubts.put(line, new Doubt(commit, Math.min(addedCents, mostCents(key, 0)), NONE));
+                keys.add(key, Sum.DOUBTS, 1);
+                keys.add(key, Sum.HELD_CENTS, heldCents(line));
+            }
+        }
+    }
+
+    /** That ends once its members hold their own deposits. */
+    private void freeForCommit(int key, Top commit) {
+        int line = lines.find(key, Floors.EVERY_LOT, new Line(commit.revision(), sets.tag(commit.set())));
+        if (doubt(line).isPresent()) {
+            walks.after(List.of(key), () -> raiseAndCount(key, line, commit, NONE, false));
         }
     }
 
@@ -361,6 +462,7 @@ public final class Book implements DepositCounter {
                 && marks.ends(sets.heldMark(staged), asTop(sets.member(staged)).revision())) {
             lines.setStaged(line, NONE);
         }
+        conditions.judge(line, doubt(line).isPresent());
         keys.add(lines.key(line), Sum.DOUBTS, doubts.size() - doubtedLines);
         keys.add(lines.key(line), Sum.HELD_CENTS, heldCents(line) - beforeCents);
     }
@@ -376,7 +478,7 @@ public final class Book implements DepositCounter {
                         .isPresent()
                 || (staged != NONE
                         && sets.heldMark(staged) == mark
-                        && stagedCents(line) != WITHDRAWN
+                        && aBidWaits(line)
                         && asTop(sets.member(staged)).revision() < revision);
     }
 
@@ -391,15 +493,18 @@ public final class Book implements DepositCounter {
                 .equals(Optional.of(0L));
     }
 
-    private void stage(int line, Top entry, int mark, boolean isMember) {
+    private void stage(int line, Top entry, int mark, Scope scope) {
         int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit(), mark));
         if (rises(line, precedence(entry))) {
-            long cents = Math.max(stagedCents(line), isMember ? Math.min(0, entry.deposit()) : entry.deposit());
+            if (scope instanceof Scope.Conditional condition) {
+                conditions.add(line, entry, condition, mark);
+            }
+            boolean aBid = aBidWaits(line) || entry.deposit() != WITHDRAWN;
             int heldMark = lines.staged(line) == NONE || sets.heldMark(lines.staged(line)) == mark ? mark : NONE;
             if (!isBelowStaged(line, entry)) {
                 lines.setStaged(line, member);
             }
-            sets.hold(lines.staged(line), cents, heldMark);
+            sets.hold(lines.staged(line), aBid, heldMark);
         }
     }
 
@@ -446,6 +551,7 @@ public final class Book implements DepositCounter {
         } else if (!inherits) {
             marks.interpose(line, entry.revision(), markOfBid);
         }
+        conditions.judge(line, doubt(line).isPresent());
     }
 
     private boolean rises(int line, Precedence precedence) {
@@ -468,24 +574,24 @@ public final class Book implements DepositCounter {
 
     private boolean mayShowABid(int line) {
         return line != NONE
-                && (lines.top(line)
-                                .filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line))
-                                .isPresent()
+                && (topIsABid(line)
                         || doubt(line)
                                 .filter(doubt -> doubt.cents() != WITHDRAWN)
                                 .isPresent()
-                        || stagedCents(line) != WITHDRAWN);
+                        || aBidWaits(line));
     }
 
     private long heldCents(int line) {
         if (line == NONE || withdrawnLots.get(lines.lot(line))) {
             return 0;
         }
-        long undecidedCents = Math.max(
-                stagedCents(line),
-                doubt(line).map(doubt -> Math.max(0, doubt.cents())).orElse(0L));
         Optional<Top> top = lines.top(line);
-        return top.isPresent() && !marks.isEnded(line) ? Math.max(top.get().deposit(), undecidedCents) : undecidedCents;
+        long topCents = top.isPresent() && !marks.isEnded(line) ? Math.max(0, top.get().deposit()) : 0;
+        return Math.max(conditions.heldCents(line, topCents), doubt(line).map(Doubt::cents).orElse(0L));
+    }
+
+    private boolean topIsABid(int line) {
+        return lines.top(line).filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line)).isPresent();
     }
 
     /** What a line that holds so much may hold instead, so that its key's sum cannot overflow. */
@@ -493,9 +599,8 @@ public final class Book implements DepositCounter {
         return MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + lineCents;
     }
 
-    /** What the line holds for the bids that wait on it, or {@code WITHDRAWN} if none does. */
-    private long stagedCents(int line) {
-        return lines.staged(line) == NONE ? WITHDRAWN : sets.heldCents(lines.staged(line));
+    private boolean aBidWaits(int line) {
+        return lines.staged(line) != NONE && sets.holdsABid(lines.staged(line));
     }
 
     private Optional<Doubt> doubt(int line) {

@@ -12,7 +12,10 @@ final class KeyTotals {
         HELD_CENTS(0, 0, Long.SIZE),
         BIDS(1, 0, Integer.SIZE),
         CHANGES(1, Integer.SIZE, Integer.SIZE),
-        DOUBTS(2, 0, Integer.SIZE);
+        DOUBTS(2, 0, Integer.SIZE),
+
+        /** A sweep with a higher revision than this ends all the key's bids. */
+        LATEST(3, 0, Long.SIZE);
 
         private final int column;
         private final int shift;
@@ -29,7 +32,7 @@ final class KeyTotals {
 
     /** @param salt secret from bidders */
     KeyTotals(long salt, PagedRows.Overflow overflow) {
-        this.table = new SlotTable(Sum.DOUBTS.column + 1, salt, overflow);
+        this.table = new SlotTable(Sum.LATEST.column + 1, salt, overflow);
     }
 
     /** The key's number, which it gets now if it has none. */

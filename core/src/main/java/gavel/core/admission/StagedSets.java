@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import java.util.BitSet;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
@@ -21,20 +22,21 @@ final class StagedSets {
     private static final int ARRIVED = 1;
     private static final int COMMITTED = 2;
     private static final int CENTS = 3;
+    private static final int UNCOUNTED_BIDS = 4;
 
     // A member's columns.
     private static final int SET_AND_PREVIOUS = 0;
     private static final int LINE_AND_SLOT = 1;
     private static final int DEPOSIT = 2;
-    private static final int HELD_CENTS = 3;
-    private static final int MARK_AND_HELD_MARK = 4;
+    private static final int MARK_AND_HELD_MARK = 3;
 
     private final SlotTable sets;
     private final PagedRows members;
+    private final BitSet holdsABid = new BitSet();
     private int count;
 
     StagedSets(long salt, PagedRows.Overflow overflow) {
-        this.sets = new SlotTable(CENTS + 1, salt, overflow);
+        this.sets = new SlotTable(UNCOUNTED_BIDS + 1, salt, overflow);
         this.members = new PagedRows(MARK_AND_HELD_MARK + 1, overflow);
     }
 
@@ -50,10 +52,34 @@ final class StagedSets {
 
     /** The deposits of its members so far. */
     long cents(int set) {
-        return set == SlotTable.ABSENT ? 0 : sets.get(set, CENTS);
+        return get(set, CENTS);
     }
 
-    void addCents(int set, long cents) {
+    int arrived(int set) {
+        return (int) get(set, ARRIVED);
+    }
+
+    /** The bids among its members that have yet to count against the allowance. */
+    int uncountedBids(int set) {
+        return (int) get(set, UNCOUNTED_BIDS);
+    }
+
+    int takeUncountedBids(int set) {
+        int bids = uncountedBids(set);
+        sets.set(set, UNCOUNTED_BIDS, 0);
+        return bids;
+    }
+
+    boolean isCommitted(int set) {
+        return get(set, COMMITTED) > 0;
+    }
+
+    private long get(int set, int column) {
+        return set == SlotTable.ABSENT ? 0 : sets.get(set, column);
+    }
+
+    void addBid(int set, long cents) {
+        sets.set(set, UNCOUNTED_BIDS, uncountedBids(set) + 1L);
         sets.set(set, CENTS, Math.min(cents(set) + cents, DepositCounter.MAX_HELD_CENTS));
     }
 
@@ -88,9 +114,9 @@ final class StagedSets {
                 mark(number));
     }
 
-    /** What a line holds for its waiting entries is noted with the line's greatest waiting member. */
-    long heldCents(int member) {
-        return members.get(member, HELD_CENTS);
+    /** Whether a bid is among a line's waiting entries is noted with the greatest of them. */
+    boolean holdsABid(int member) {
+        return holdsABid.get(member);
     }
 
     /** So is the mark that they all have, if there is one. */
@@ -98,8 +124,8 @@ final class StagedSets {
         return (int) members.get(member, MARK_AND_HELD_MARK);
     }
 
-    void hold(int member, long cents, int heldMark) {
-        members.set(member, HELD_CENTS, cents);
+    void hold(int member, boolean aBid, int heldMark) {
+        holdsABid.set(member, aBid);
         setMarks(member, mark(member), heldMark);
     }
 

@@ -29,7 +29,7 @@ public final class Walker {
     }
 
     /** Call it when entries have been counted. */
-    void wake() {
+    public void wake() {
         if (!isDue && !book.walks().isEmpty()) {
             isDue = true;
             host.after(Timer.BETWEEN_WALKS.duration(), () -> {

@@ -143,10 +143,10 @@ public final class Lanes {
         DepositCounter counter = auction.get().hasLines() ? lines : new OldDeposits(salt);
         this.slots = lock.guard(index);
         this.book = lock.guard(lines);
-        this.allotment =
-                new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica));
-
         this.walker = new Walker(self.host(), lock, lines);
+        this.allotment =
+                new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica), walker::wake);
+
         Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);
         this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);

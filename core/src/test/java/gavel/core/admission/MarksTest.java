@@ -69,9 +69,12 @@ class MarksTest {
         IntStream.range(0, 40)
                 .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2)
                         .with(new Scope.Conditional(Revision.LEAST + i % 7 / 2, i % 5 == 0)))));
+        IntStream.range(0, 30).forEach(i -> pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0))
+                .with(new Scope.Conditional(Revision.LEAST + 2 + i % 4 / 2 * 2, false)))));
         for (int round = 0; round < 2_000; round++) {
             Collections.shuffle(pool, random);
             Book fresh = BookTest.emptyBook(round);
+            StringBuilder story = new StringBuilder();
             List<Entries> cut = new ArrayList<>();
             for (Entries entry : pool.subList(0, 8)) {
                 boolean isCertain = random.nextBoolean();
@@ -83,9 +86,39 @@ class MarksTest {
                 if (isCertain || random.nextBoolean()) {
                     cut.add(entry);
                 }
-                assertThat(fresh.heldCents(KEY)).isGreaterThanOrEqualTo(standingCents(cut));
+                story.append("%n%s: line %s at %d, mark %d, %d cents, %s".formatted(isCertain ? "certain" : "in doubt", entry.line(0, slot(entry)), entry.revision(0), entry.mark(0), entry.depositCents(0), entry.scope(0)));
+                assertThat(fresh.heldCents(KEY)).as(story::toString).isGreaterThanOrEqualTo(standingCents(cut));
             }
         }
+    }
+
+    @Test
+    void aConditionalChangeHoldsItsDepositOnlyIfItStandsInWhateverOrderItComes() {
+        for (long mark : List.of(0L, 7L)) {
+            Entries seen = seal(bid(1, 2, mark));
+            Scope condition = new Scope.Conditional(seen.revision(0), false);
+            Entries change = seal(bid(1, 6, mark).with(condition));
+            for (Sealer.Value between : List.of(
+                    bid(2, 4, 9),
+                    bid(1, 4, 9),
+                    bid(2, 4, 7),
+                    withdrawal(1, 4, 0),
+                    withdrawal(2, 3, 0).with(Scope.SWEEP),
+                    byMark(2, 4, 7))) {
+                List<Entries> all = new ArrayList<>(List.of(seen, change, seal(between)));
+                for (int round = 0; round < 30; round++) {
+                    Collections.shuffle(all, random);
+                    holdsWhatStands(all);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aConditionalWithdrawalThatStandsFreesItsBid() {
+        Entries seen = seal(bid(1, 2, 0));
+
+        holdsWhatStands(List.of(seen, seal(withdrawal(1, 4, 0).with(new Scope.Conditional(seen.revision(0), false)))));
     }
 
     @Test
