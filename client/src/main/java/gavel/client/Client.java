@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.protocol.Listing;
 import gavel.client.net.Call;
 import gavel.client.net.Identity;
 import gavel.client.net.Links;
@@ -24,6 +25,9 @@ import java.util.function.Function;
  */
 public final class Client implements AutoCloseable {
     final QuestionSignatures questionSignatures = new QuestionSignatures();
+
+    /** By auction, and by whether the reader takes a doubt. */
+    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
     final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
 
     private final Network network;

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import java.util.Map;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
@@ -235,7 +236,14 @@ public final class Reader {
                 .agreed();
     }
 
+    /** Reads that overlap share one download, since a listing can take a slow line minutes. */
     public CompletableFuture<Listing> listing(Digest auction) {
+        var read = Map.entry(auction, doubt.isPresent());
+        CompletableFuture<Listing> shared = client.listingsUnderWay.computeIfAbsent(read, _ -> download(auction));
+        return shared.whenComplete((_, _) -> client.listingsUnderWay.remove(read, shared)).copy();
+    }
+
+    private CompletableFuture<Listing> download(Digest auction) {
         return inquire(0, Call.get(Urls.listing(auction)), reply -> {
                     Listing listing = reply.as(Listing.class);
                     return verified(listing, listing.id(cluster).equals(auction));

@@ -1,5 +1,7 @@
 package gavel.client;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
@@ -47,6 +49,23 @@ class SlowLineTest extends OnScriptedCluster {
 
         assertThat(listing(network.client()).join()).isEqualTo(LISTING);
         assertThat(servers.validatorsAsked()).hasSizeLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
+    }
+
+    @Test
+    void readsOfOneListingThatOverlapShareItsCopies() {
+        byte[] body = Wire.encode(LISTING);
+        AtomicInteger copies = new AtomicInteger();
+        servers.script = asked -> {
+            copies.incrementAndGet();
+            trickle(asked, body);
+        };
+        Client client = network.client();
+
+        var reads = Stream.generate(() -> listing(client)).limit(4).toList();
+        reads.getFirst().cancel(false);
+
+        assertThat(reads.getLast().join()).isEqualTo(LISTING);
+        assertThat(copies).hasValueLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
     }
 
     @Test
