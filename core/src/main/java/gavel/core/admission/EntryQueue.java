@@ -34,10 +34,10 @@ final class EntryQueue {
     private final Runnable onChecked;
     private final Abreast abreast;
     private final OldestFirst unchecked = new OldestFirst();
-    private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>();
+    private final RoundRobin<Suspects.Source, Arrival> checked = new RoundRobin<>(Suspects.Source::account);
 
     /** Those that came while the opening was swamped. They need no shares, so they pass the bids. */
-    private final RoundRobin<Suspects.Source, Arrival> withdrawals = new RoundRobin<>();
+    private final RoundRobin<Suspects.Source, Arrival> withdrawals = new RoundRobin<>(Suspects.Source::account);
 
     /** Where the queue's head was when each of the checked entries left it, the oldest first. */
     private final Queue<Long> checkedHeadsNs = new ArrayDeque<>();

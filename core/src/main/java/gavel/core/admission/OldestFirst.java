@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Entries in the order of their arrival, with one exception, so that a flood delays only itself. The entries of a
- * <i>heavy</i> account, which has many waiting, step aside when they reach the head. There their senders take turns, for a
+ * <i>heavy</i> account, which has many waiting, step aside when they reach the head. There they take turns by account, for a
  * part of the places that grows with their number. While that part is enough for them, nothing is out of order.
  */
 final class OldestFirst {
@@ -33,10 +33,10 @@ final class OldestFirst {
     private final Queue<Queued> inOrder = new PriorityQueue<>();
 
     /** A forger can make any account heavy, but cannot take the turns of its connections. */
-    private final RoundRobin<Suspects.Source, Arrival> aside = new RoundRobin<>();
+    private final RoundRobin<Suspects.Source, Arrival> aside = new RoundRobin<>(Suspects.Source::account);
 
     private final Map<Integer, Integer> byAccount = new HashMap<>();
-    private final Map<Suspects.Source, Integer> bySource = new HashMap<>();
+    private final EqualParts<Suspects.Source> parts = new EqualParts<>(Suspects.Source::account);
     private final Map<Integer, Integer> asideByAccount = new HashMap<>();
     private long added;
     private int owedToTheHeavy;
@@ -91,7 +91,7 @@ final class OldestFirst {
     /** Past {@code capacity}, and up to twice that, there is room only for a sender with less than its equal part of it. */
     boolean hasRoomFor(Suspects.Source source, int waiting, int capacity) {
         return waiting < capacity
-                || (waiting < 2 * capacity && (long) bySource.getOrDefault(source, 0) * bySource.size() < capacity);
+                || (waiting < 2 * capacity && parts.hasRoom(source, 1, capacity));
     }
 
     private boolean hasHeadBy(long untilNs) {
@@ -105,12 +105,12 @@ final class OldestFirst {
 
     /** Returns how many its account now has waiting. */
     private int count(Arrival arrival) {
-        bySource.merge(arrival.source(), 1, Integer::sum);
+        parts.add(arrival.source(), 1);
         return byAccount.merge(arrival.source().account(), 1, Integer::sum);
     }
 
     private Arrival forget(Arrival arrival) {
-        lower(bySource, arrival.source());
+        parts.remove(arrival.source(), 1);
         lower(byAccount, arrival.source().account());
         return arrival;
     }

@@ -1,5 +1,8 @@
 package gavel.core.admission;
 
+import java.util.function.Function;
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -7,28 +10,32 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** A queue that serves its senders in turn, one item each, so that a burst waits behind nobody but its own. */
+/**
+ * A queue that serves its senders in turn, one item each, so that a burst waits behind nobody but its own. The senders of one
+ * <i>party</i> share a turn, so further connections gain it nothing.
+ */
 public final class RoundRobin<K, T> {
-    private record Line<K, T>(K sender, Queue<T> items) {}
+    private final Function<K, ?> partyOf;
 
-    private final Map<K, Line<K, T>> lines = new HashMap<>();
-    private final Deque<Line<K, T>> turns = new ArrayDeque<>();
+    /** Both maps are in the order of their turns. */
+    private final SequencedMap<Object, SequencedMap<K, Queue<T>>> parties = new LinkedHashMap<>();
+
     private int size;
 
+    public RoundRobin(Function<K, ?> partyOf) {
+        this.partyOf = partyOf;
+    }
+
     public void add(K sender, T item) {
-        Line<K, T> line = lines.get(sender);
-        if (line == null) {
-            line = new Line<>(sender, new ArrayDeque<>(2));
-            lines.put(sender, line);
-            turns.add(line);
-        }
-        line.items().add(item);
+        parties.computeIfAbsent(partyOf.apply(sender), _ -> new LinkedHashMap<>(2))
+                .computeIfAbsent(sender, _ -> new ArrayDeque<>(2))
+                .add(item);
         size++;
     }
 
     /** What {@link #remove} would give. */
     public T element() {
-        return turns.element().items().element();
+        return parties.firstEntry().getValue().firstEntry().getValue().element();
     }
 
     /** It must not be empty. */
@@ -36,19 +43,24 @@ public final class RoundRobin<K, T> {
         return remove(false);
     }
 
-    /** Takes the next item. If its sender {@code keepsItsTurn}, any further item of that sender's comes next. */
+    /** Takes the next item. If its party {@code keepsItsTurn}, any further item of that party's comes next. */
     public T remove(boolean keepsItsTurn) {
-        Line<K, T> line = turns.remove();
-        T item = line.items().remove();
-        if (line.items().isEmpty()) {
-            lines.remove(line.sender());
-        } else if (keepsItsTurn) {
-            turns.addFirst(line);
-        } else {
-            turns.add(line);
-        }
+        SequencedMap<K, Queue<T>> senders = parties.firstEntry().getValue();
+        Queue<T> items = senders.firstEntry().getValue();
+        T item = items.remove();
+        endTurn(senders, items.isEmpty(), keepsItsTurn);
+        endTurn(parties, senders.isEmpty(), keepsItsTurn);
         size--;
         return item;
+    }
+
+    private static <A, B> void endTurn(SequencedMap<A, B> turns, boolean isDone, boolean keepsItsTurn) {
+        if (isDone) {
+            turns.pollFirstEntry();
+        } else if (!keepsItsTurn) {
+            Map.Entry<A, B> first = turns.firstEntry();
+            turns.putLast(first.getKey(), first.getValue());
+        }
     }
 
     void drain(Consumer<T> each) {

@@ -34,12 +34,14 @@ public final class Caller {
     private @Nullable List<Runnable> postponed;
 
     private @Nullable Digest challenge;
+    private volatile Object party;
     private volatile boolean provedAccount;
     private volatile boolean hadReceipt;
 
     Caller(Channel channel, EventLoop loop, ConnectionTable<Caller> table, ConnectionTable<Caller> httpTable) {
         this.channel = channel;
         this.address = network(((InetSocketAddress) channel.remoteAddress()).getAddress());
+        this.party = address;
         this.table = table;
         this.httpTable = httpTable;
         this.loop = loop;
@@ -75,6 +77,7 @@ public final class Caller {
     }
 
     public void proved(VerifyingKey key) {
+        party = key;
         provedAccount = true;
         table.proved(this, key);
         httpTable.proved(this, key);
@@ -101,6 +104,11 @@ public final class Caller {
         if (isUnknown()) {
             execute(() -> ReadingPause.add(this, PAUSE_PER_REFUSAL));
         }
+    }
+
+    /** The key that it has proved, or else its address. A receipt names no party, since a bid can be copied. */
+    Object party() {
+        return party;
     }
 
     Object address() {

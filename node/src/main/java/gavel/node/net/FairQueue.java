@@ -1,5 +1,6 @@
 package gavel.node.net;
 
+import gavel.core.admission.EqualParts;
 import gavel.core.admission.RoundRobin;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,20 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Clients' work for threads that have other work too. Senders are served in rotation, one task each, so one with many
- * tasks delays only itself. A thread is held for one short turn at a time. Safe for any thread.
+ * tasks delays only itself. Connections share the turn of their {@linkplain Caller#party party}.
+ * A thread is held for one short turn at a time. Safe for any thread.
  */
 public final class FairQueue {
     /** Senders within their equal parts may overfill the queue, but not without end. */
     private static final int MOST_OVERFILL = 4;
 
-    private record Task(Object sender, int weight, Runnable action) {}
+    /** A connection's party can change, so it is fixed when a task comes. */
+    private record Sender(Object party, Object self) {}
+
+    private record Task(Sender sender, int weight, Runnable action) {}
 
     private final Executor threads;
     private final int mostTurns;
     private final long turnNs;
     private final long mostWeight;
-    private final RoundRobin<Object, Task> tasks = new RoundRobin<>();
-    private final Map<Object, Long> weightBySender = new HashMap<>();
+    private final RoundRobin<Sender, Task> tasks = new RoundRobin<>(Sender::party);
+    private final EqualParts<Sender> parts = new EqualParts<>(Sender::party);
 
     private long helping;
     private long helped;
@@ -50,13 +55,14 @@ public final class FairQueue {
     }
 
     /** Returns false if the task is refused. */
-    public boolean offer(Object sender, int taskWeight, Runnable action) {
+    public boolean offer(Object from, int taskWeight, Runnable action) {
+        Sender sender = new Sender(from instanceof Caller caller ? caller.party() : from, from);
         synchronized (this) {
             if (!hasRoom(sender, taskWeight)) {
                 return false;
             }
             tasks.add(sender, new Task(sender, taskWeight, action));
-            weightBySender.merge(sender, (long) taskWeight, Long::sum);
+            parts.add(sender, taskWeight);
             weight += taskWeight;
             if (turns == mostTurns) {
                 return true;
@@ -74,12 +80,11 @@ public final class FairQueue {
         return turns == 0 ? 0 : System.nanoTime() - busySinceNs;
     }
 
-    private boolean hasRoom(Object sender, int taskWeight) {
+    private boolean hasRoom(Sender sender, int taskWeight) {
         if (weight + taskWeight <= mostWeight) {
             return true;
         }
-        long equalPart = Math.ceilDiv(mostWeight, weightBySender.size() + 1);
-        return weightBySender.getOrDefault(sender, 0L) + taskWeight <= equalPart && weight / MOST_OVERFILL < mostWeight;
+        return parts.hasRoom(sender, taskWeight, mostWeight) && weight / MOST_OVERFILL < mostWeight;
     }
 
     private void takeTurn() {
@@ -102,8 +107,8 @@ public final class FairQueue {
         helped += tasks.element().weight();
         Task task = tasks.remove(helped < helping);
         weight -= task.weight();
-        weightBySender.computeIfPresent(task.sender(), (_, own) -> own > task.weight() ? own - task.weight() : null);
-        helped = helped < helping && weightBySender.containsKey(task.sender()) ? helped : 0;
+        parts.remove(task.sender(), task.weight());
+        helped = helped < helping && parts.hasPartyOf(task.sender()) ? helped : 0;
         return task;
     }
 
