@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.protocol.Listing;
 import gavel.client.net.Call;
 import gavel.client.net.Identity;
 import gavel.client.net.Links;
@@ -8,6 +7,7 @@ import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Pass;
 import gavel.wire.Digest;
@@ -28,6 +28,7 @@ public final class Client implements AutoCloseable {
 
     /** By auction, and by whether the reader takes a doubt. */
     final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
+
     final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
 
     private final Network network;

@@ -1,6 +1,5 @@
 package gavel.client;
 
-import java.util.Map;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
@@ -33,6 +32,7 @@ import gavel.wire.MalformedException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -240,7 +240,8 @@ public final class Reader {
     public CompletableFuture<Listing> listing(Digest auction) {
         var read = Map.entry(auction, doubt.isPresent());
         CompletableFuture<Listing> shared = client.listingsUnderWay.computeIfAbsent(read, _ -> download(auction));
-        return shared.whenComplete((_, _) -> client.listingsUnderWay.remove(read, shared)).copy();
+        return shared.whenComplete((_, _) -> client.listingsUnderWay.remove(read, shared))
+                .copy();
     }
 
     private CompletableFuture<Listing> download(Digest auction) {

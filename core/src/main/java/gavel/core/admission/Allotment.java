@@ -153,7 +153,9 @@ public final class Allotment {
                     effect.kind() == Book.Kind.GUARD && !need.ofAnEmptyBook() ? Reason.TOO_MANY_BIDS : Reason.NO_ROOM);
         }
         long freeCents = bidders.get().fundsCents(account) - committedCents.applyAsLong(account);
-        return effect.addedCents() > Math.max(freeCents, 0) ? Optional.of(effect.needsWeighing() ? Reason.BUSY : Reason.INSUFFICIENT_FUNDS) : Optional.empty();
+        return effect.addedCents() > Math.max(freeCents, 0)
+                ? Optional.of(effect.needsWeighing() ? Reason.BUSY : Reason.INSUFFICIENT_FUNDS)
+                : Optional.empty();
     }
 
     private Room.Need need(int account, Entries entry, Digest slot, Book.Effect effect, int index) {

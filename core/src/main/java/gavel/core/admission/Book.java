@@ -1,20 +1,18 @@
 package gavel.core.admission;
 
-import gavel.core.lane.ShardLimits;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import gavel.protocol.bid.Line;
-import gavel.core.admission.Scales.Gain;
 import static gavel.core.admission.LineTops.NONE;
 import static gavel.core.admission.LineTops.WITHDRAWN;
 
 import gavel.core.admission.KeyTotals.Sum;
 import gavel.core.admission.LineTops.Top;
 import gavel.core.admission.PendingWalks.Walk;
+import gavel.core.admission.Scales.Gain;
+import gavel.core.lane.ShardLimits;
 import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
@@ -28,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
@@ -174,13 +174,18 @@ public final class Book implements DepositCounter {
         int bids = bidsWith(key, set) + 1;
         int newBids = kind == Kind.CHANGE ? 0 : mayEndAll ? sets.uncountedBids(set) + 1 : bids;
         return new Effect(
-                kind, false, Math.max(0, addedCents), precedence.withdrawal() ? 0 : leastAllowance(newBids, bids), false);
+                kind,
+                false,
+                Math.max(0, addedCents),
+                precedence.withdrawal() ? 0 : leastAllowance(newBids, bids),
+                false);
     }
 
     private Effect effectOfCommit(int key, Digest slot, Entries entries, int index) {
         int set = sets.find(key, entries.revision(index), entries.tag(index));
         Optional<Scales.Weight> weight = scales.of(key, new Scales.Commit(slot, sets.arrived(set)));
-        boolean endsAll = entries.scope(index).equals(Scope.SWEEP) && entries.revision(index) > keys.get(key, Sum.LATEST);
+        boolean endsAll =
+                entries.scope(index).equals(Scope.SWEEP) && entries.revision(index) > keys.get(key, Sum.LATEST);
         Gain most = new Gain(sets.cents(set) - (endsAll ? keys.get(key, Sum.HELD_CENTS) : 0), sets.uncountedBids(set));
         Gain gain = weight.map(Scales.Weight::gain).orElse(most);
         long addedCents = Math.max(0, endsAll ? most.cents() : gain.cents());
@@ -390,7 +395,8 @@ public final class Book implements DepositCounter {
     private void holdForCommit(int key, Digest slot, Entries entry) {
         Precedence commit = entry.precedence(0, slot);
         // A book's sum is nearly always exact. A small set's costs less to make so than its signature does.
-        if (!entry.scope(0).equals(Scope.SWEEP) && sets.arrived(sets.find(key, commit.revision(), commit.tag())) < PendingWalks.TURN) {
+        if (!entry.scope(0).equals(Scope.SWEEP)
+                && sets.arrived(sets.find(key, commit.revision(), commit.tag())) < PendingWalks.TURN) {
             weigh(slot, entry);
         }
         long addedCents = effectOfCommit(key, slot, entry, 0).addedCents();
@@ -398,7 +404,7 @@ public final class Book implements DepositCounter {
         if (addedCents > 0) {
             int line = lines.add(key, Floors.EVERY_LOT, new Line(commit.revision(), commit.tag()));
             if (doubt(line).isEmpty() && lines.top(line).isEmpty()) {
- doubts.put(line, new Doubt(commit, Math.min(addedCents, mostCents(key, 0)), NONE));
+                doubts.put(line, new Doubt(commit, Math.min(addedCents, mostCents(key, 0)), NONE));
                 keys.add(key, Sum.DOUBTS, 1);
                 keys.add(key, Sum.HELD_CENTS, heldCents(line));
             }
@@ -586,12 +592,17 @@ public final class Book implements DepositCounter {
             return 0;
         }
         Optional<Top> top = lines.top(line);
-        long topCents = top.isPresent() && !marks.isEnded(line) ? Math.max(0, top.get().deposit()) : 0;
-        return Math.max(conditions.heldCents(line, topCents), doubt(line).map(Doubt::cents).orElse(0L));
+        long topCents =
+                top.isPresent() && !marks.isEnded(line) ? Math.max(0, top.get().deposit()) : 0;
+        return Math.max(
+                conditions.heldCents(line, topCents),
+                doubt(line).map(Doubt::cents).orElse(0L));
     }
 
     private boolean topIsABid(int line) {
-        return lines.top(line).filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line)).isPresent();
+        return lines.top(line)
+                .filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line))
+                .isPresent();
     }
 
     /** What a line that holds so much may hold instead, so that its key's sum cannot overflow. */

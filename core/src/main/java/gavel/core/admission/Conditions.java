@@ -1,6 +1,5 @@
 package gavel.core.admission;
 
-import java.util.Optional;
 import static gavel.core.admission.LineTops.NONE;
 import static gavel.core.admission.LineTops.WITHDRAWN;
 
@@ -10,14 +9,14 @@ import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
-import java.util.function.LongPredicate;
 
 /**
  * The conditional changes above the tops of the {@link Book}'s lines. The book keeps no line's history, so they are judged by its
  * top, its floor and their mark. Where those do not tell, the line holds enough for either outcome.
  */
 final class Conditions {
-    // The latest revision, the latest one that was seen, the largest deposit, the mark and the earliest revision of a line's changes.
+    // The latest revision, the latest one that was seen, the largest deposit, the mark and the earliest revision of a
+    // line's changes.
     private static final int REVISION = 0;
     private static final int SEEN = 1;
     private static final int CENTS = 2;
@@ -105,7 +104,9 @@ final class Conditions {
             return swept < revision;
         }
         return lines.top(line)
-                        .filter(top -> seen < top.revision() && top.revision() < revision && (top.deposit() == WITHDRAWN || markOfTop != NONE))
+                        .filter(top -> seen < top.revision()
+                                && top.revision() < revision
+                                && (top.deposit() == WITHDRAWN || markOfTop != NONE))
                         .isPresent()
                 || (movedAfter(mark, seen) && !movedAfter(mark, revision - 1));
     }

@@ -35,6 +35,7 @@ public final class EqualParts<K> {
     /** Whether the sender's part of {@code capacity} has room for so much more. One part is left for a newcomer. */
     public boolean hasRoom(K sender, long more, long capacity) {
         long senders = sendersByParty.getOrDefault(partyOf.apply(sender), 0) + (bySender.containsKey(sender) ? 0L : 1L);
-        return bySender.getOrDefault(sender, 0L) + more <= Math.ceilDiv(capacity, (sendersByParty.size() + 1) * senders);
+        return bySender.getOrDefault(sender, 0L) + more
+                <= Math.ceilDiv(capacity, (sendersByParty.size() + 1) * senders);
     }
 }

@@ -90,8 +90,7 @@ final class OldestFirst {
 
     /** Past {@code capacity}, and up to twice that, there is room only for a sender with less than its equal part of it. */
     boolean hasRoomFor(Suspects.Source source, int waiting, int capacity) {
-        return waiting < capacity
-                || (waiting < 2 * capacity && parts.hasRoom(source, 1, capacity));
+        return waiting < capacity || (waiting < 2 * capacity && parts.hasRoom(source, 1, capacity));
     }
 
     private boolean hasHeadBy(long untilNs) {

@@ -1,14 +1,12 @@
 package gavel.core.admission;
 
-import java.util.function.Function;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A queue that serves its senders in turn, one item each, so that a burst waits behind nobody but its own. The senders of one

@@ -42,7 +42,8 @@ final class Scales {
     }
 
     Optional<Weight> of(int key, Commit commit) {
-        return Optional.ofNullable(byKey.get(key)).filter(weight -> weight.commit().equals(commit));
+        return Optional.ofNullable(byKey.get(key))
+                .filter(weight -> weight.commit().equals(commit));
     }
 
     void forget(int key) {
@@ -56,7 +57,11 @@ final class Scales {
         }
         Gain[] sum = {Gain.NOTHING};
         for (Part part : parts) {
-            walks.begin(key, new Walk(part.numbers(), number -> sum[0] = sum[0].plus(part.gain().apply(number))));
+            walks.begin(
+                    key,
+                    new Walk(
+                            part.numbers(),
+                            number -> sum[0] = sum[0].plus(part.gain().apply(number))));
         }
         walks.after(List.of(key), () -> byKey.put(key, new Weight(commit, version, sum[0])));
     }

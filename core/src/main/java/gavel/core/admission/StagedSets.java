@@ -1,9 +1,9 @@
 package gavel.core.admission;
 
-import java.util.BitSet;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**

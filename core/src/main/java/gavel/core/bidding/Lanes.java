@@ -144,8 +144,8 @@ public final class Lanes {
         this.slots = lock.guard(index);
         this.book = lock.guard(lines);
         this.walker = new Walker(self.host(), lock, lines);
-        this.allotment =
-                new Allotment(self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica), walker::wake);
+        this.allotment = new Allotment(
+                self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica), walker::wake);
 
         Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);

@@ -42,7 +42,8 @@ class ChangesTest {
             () -> book,
             _ -> book.heldCents(ACCOUNT.key().verifyingKey()),
             new Room(),
-            () -> ShardLimits.ENTRIES_PER_SHARD, () -> {});
+            () -> ShardLimits.ENTRIES_PER_SHARD,
+            () -> {});
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

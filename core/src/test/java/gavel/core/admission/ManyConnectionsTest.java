@@ -7,7 +7,6 @@ import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A trader sends a book while one other account floods the validator. */
 class ManyConnectionsTest {
@@ -24,7 +23,6 @@ class ManyConnectionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "heavy accounts take turns by connection", withExceptions = AssertionError.class)
     void moreConnectionsGainTheFloodNoTurns() {
         assertThat(rowsServedBesideAFloodOn(300)).isEqualTo(ROWS);
     }

@@ -69,8 +69,10 @@ class MarksTest {
         IntStream.range(0, 40)
                 .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2)
                         .with(new Scope.Conditional(Revision.LEAST + i % 7 / 2, i % 5 == 0)))));
-        IntStream.range(0, 30).forEach(i -> pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0))
-                .with(new Scope.Conditional(Revision.LEAST + 2 + i % 4 / 2 * 2, false)))));
+        IntStream.range(0, 30)
+                .forEach(i ->
+                        pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0))
+                                .with(new Scope.Conditional(Revision.LEAST + 2 + i % 4 / 2 * 2L, false)))));
         for (int round = 0; round < 2_000; round++) {
             Collections.shuffle(pool, random);
             Book fresh = BookTest.emptyBook(round);
@@ -86,7 +88,14 @@ class MarksTest {
                 if (isCertain || random.nextBoolean()) {
                     cut.add(entry);
                 }
-                story.append("%n%s: line %s at %d, mark %d, %d cents, %s".formatted(isCertain ? "certain" : "in doubt", entry.line(0, slot(entry)), entry.revision(0), entry.mark(0), entry.depositCents(0), entry.scope(0)));
+                story.append("%n%s: line %s at %d, mark %d, %d cents, %s"
+                        .formatted(
+                                isCertain ? "certain" : "in doubt",
+                                entry.line(0, slot(entry)),
+                                entry.revision(0),
+                                entry.mark(0),
+                                entry.depositCents(0),
+                                entry.scope(0)));
                 assertThat(fresh.heldCents(KEY)).as(story::toString).isGreaterThanOrEqualTo(standingCents(cut));
             }
         }

@@ -3,8 +3,6 @@ package gavel.node.net;
 import gavel.core.admission.EqualParts;
 import gavel.core.admission.RoundRobin;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
