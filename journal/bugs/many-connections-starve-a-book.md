@@ -1,14 +1,14 @@
-# One account with many connections keeps a rival's book out
+# One account on many connections kept a rival's book out
 
-**Found by** an independent model tester of the core under load.
+**Found by** an independent model tester who checked a record of clients' requests.
 
-**How it showed.** An account with no money kept 300 requests of 512 sound bids under way at each of four validators, which shared two cores. The bids were refused for their funds, so they used up no room.
-A rival with an allowance began a book of 5,000 rows 20 s before the close. With no flood it was set in 8 s, and with the flood on one connection in 15 s.
-With the flood on 300 connections, under 900 rows got in and the book was not set. Single bids were not held up.
+**How it showed.** An account with no money flooded each validator on 300 connections. A book of 5,000 rows that began 20 s before the close missed it.
 
-**Cause.** An account with over 64 entries waiting steps aside in `OldestFirst`, where turns go by connection. So do the equal parts of that queue and of the one at the port.
-A book therefore gets one turn in 301, and a full queue refuses its requests, which are larger than an equal part.
+**Cause.** The queues at the port and before the check gave each connection a turn, and an equal part of their room. That protects an account from forgers who use its name, but connections are free.
 
-**It is open.**
+**Fix.** `RoundRobin` and `EqualParts` have two levels. Parties share equally, and each party's connections share its part. In the core the party is the account that an entry names.
+At the port it is the key that the connection has proved, or else its address. The queues for reads use the same class, and so have the same rule.
 
-**Test.** `ManyConnectionsTest` counts the book's turns in `OldestFirst`. It does not cover the queue at the port.
+**Cost.** One more map for each sender in a queue. In an overload, clients that prove no account and share an address share one turn.
+
+**Tests.** `ManyConnectionsTest`, and `OldestFirstTest` for the forgers. In the tester's script the rival now wins all 500 lots.

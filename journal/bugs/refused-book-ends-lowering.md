@@ -1,9 +1,15 @@
-# After one refused book, no price can be lowered
+# After a refused book, no price could be lowered
 
-Found by an independent model tester of the clients. It is not fixed.
+**Found by** an independent model tester of the trader's tools.
 
-**How it shows.** An account with an allowance of 100 has a book of 100 rows. A book with one more row is refused. From then on every lowering is refused too, by book or by `bid replace`, though no price was ever changed.
+**How it showed.** An account with an allowance of 100 had a book of 100 rows, and sent one of 101. That was refused, and so was every lower price afterwards.
+A book that lowered every deposit was refused too, if its steps changed lines.
 
-**Cause.** Validators take the refused book's other 100 rows as changes, and `Book` counts them although they are never committed. That uses all the changes that are allowed past the allowance.
+**Cause.** A row counted against the allowance when it arrived, though its commit might never come. And it was a change only if its own line had as large a deposit.
 
-**Test.** `GettingOutTest.pricesCanBeLoweredAfterABookThatPassedTheAllowance`, which is expected to fail.
+**Fix.** A set counts from its commit on. A row is refused only if the set alone passes the allowance, or passes twice that with all that has counted. The commit is a change if it adds neither bids nor deposits in all.
+If it could pass the allowance, it waits until the validator has all its rows. My first form did not, and a book of three rows passed an allowance of two.
+
+**Cost.** A book past the allowance is usually `busy` once. Only the room now bounds the rows of books that are never committed, as it does withdrawals.
+
+**Tests.** Two in `GettingOutTest`, and three in `CommitsTest`.

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The funds that a {@link Book} holds for bids with marks. */
 class MarksTest {
@@ -128,6 +129,18 @@ class MarksTest {
         Entries seen = seal(bid(1, 2, 0));
 
         holdsWhatStands(List.of(seen, seal(withdrawal(1, 4, 0).with(new Scope.Conditional(seen.revision(0), false)))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the book judges only a line's sole change", withExceptions = AssertionError.class)
+    void soDoesOneThatFollowsAnotherChange() {
+        Entries seen = seal(bid(1, 2, 0));
+        Scope condition = new Scope.Conditional(seen.revision(0), false);
+
+        holdsWhatStands(List.of(
+                seen,
+                seal(bid(1, 3, 0).with(condition)),
+                seal(withdrawal(1, 4, 0).with(condition))));
     }
 
     @Test
