@@ -10,4 +10,4 @@
 
 **Cost.** A successor that 4.0.0 made needs all its validators upgraded, or the week's wait. If the old cluster adopts the rules between that question and its last block, the command must be repeated once the successor has them.
 
-**Tests.** `AdoptionTest.aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules` and `RollingUpgradeTest.theLogDoesNotEndWhileTheNextClusterLacksItsRules`.
+**Tests.** `UnupgradedHeirTest`, `AdoptionTest.aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules` and `RollingUpgradeTest.theLogDoesNotEndWhileTheNextClusterLacksItsRules`.

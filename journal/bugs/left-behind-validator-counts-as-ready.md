@@ -8,4 +8,4 @@
 
 **Fix.** Peers no longer count such a process as voting. `/health` gives the ledger's edition, and both commands compare each process's protocol with that. Its own `/health/ready` is 4.0.0's, and cannot be changed.
 
-**Test.** `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.
+**Tests.** `LeftBehindTest` and `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.

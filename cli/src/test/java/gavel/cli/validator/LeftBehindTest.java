@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The third validator answers as 4.0.0 does once it cannot read the log: it calls itself ready, at height 0. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -32,7 +31,6 @@ class LeftBehindTest {
     private static final int OLD_PROTOCOL = 5;
 
     @Test
-    @ExpectedToFail(value = "its own word is taken", withExceptions = AssertionError.class)
     void aValidatorThatLacksTheRulesDoesNotCountAsReady(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String exchange = admin.ok("exchange create-key @exchange.key").strip();
@@ -77,6 +75,7 @@ class LeftBehindTest {
                 false,
                 false,
                 List.of(),
+                Optional.empty(),
                 Optional.empty(),
                 peer.warmth(),
                 peer.capacity(),

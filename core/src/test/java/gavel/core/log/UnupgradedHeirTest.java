@@ -11,14 +11,12 @@ import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** 4.0.0 logs a refusal for a state that it cannot read, and every later release must replay that block. */
 class UnupgradedHeirTest {
     private final Market market = new Market(TestCluster.of(4, 3, 1, Edition.V4));
 
     @Test
-    @ExpectedToFail(value = "the order is accepted under either edition", withExceptions = AssertionError.class)
     void theOldRulesRefuseAStateOfTheNewOnes() {
         Market next = market.with(market.next(1).cluster.roster().under(Edition.V4));
         Ledger old = new Ledger(market.cluster);
