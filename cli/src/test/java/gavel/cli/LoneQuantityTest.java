@@ -11,7 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoneQuantityTest {
     @Test
-    @ExpectedToFail(value = "a quantity is read only beside an amount", withExceptions = AssertionError.class)
     void aWithdrawalOfFiftyMegawattsLeavesABidForSeventy(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Path home = venue.enrol("hydro", 10_000);

@@ -3,7 +3,7 @@ package gavel.cli.desk;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
-import gavel.client.trader.Ask;
+
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Repricing;
@@ -64,7 +64,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private static Row of(BidName name) {
-            return of(name, name.asked().map(Ask::price), name.asked().flatMap(Ask::quantity), Optional.empty());
+            return of(name, name.amount(), name.quantity(), Optional.empty());
         }
 
         private static Row of(
@@ -83,12 +83,12 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private BidName name() {
-            return name(money(amount).map(price -> new Ask(price, megawatts())));
+            return bareName().asking(money(amount), megawatts());
         }
 
-        private BidName name(Optional<Ask> asked) {
+        private BidName bareName() {
             return new BidName(
-                    text(slot), Texts.lot(lot), text(reference), text(line), number, asked, unreferenced.orElse(false));
+                    text(slot), Texts.lot(lot), text(reference), text(line), number, Optional.empty(), Optional.empty(), unreferenced.orElse(false));
         }
 
         private Wish wish() {
@@ -97,7 +97,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private Repricing repricing() {
-            return new Repricing(name(Optional.empty()), requiredAmount(), megawatts(), money(deposit), ifLatest);
+            return new Repricing(bareName(), requiredAmount(), megawatts(), money(deposit), ifLatest);
         }
 
         private Money requiredAmount() {

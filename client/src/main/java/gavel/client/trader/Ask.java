@@ -38,11 +38,6 @@ public record Ask(Money price, Optional<Integer> quantity) {
         return row.amount().map(price -> new Ask(price, row.megawatts().map(RevealedRow.Megawatts::quantity)));
     }
 
-    /** Whether the other has this price, and this quantity if there is one. */
-    boolean describes(Ask other) {
-        return price.equals(other.price) && (quantity.isEmpty() || quantity.equals(other.quantity));
-    }
-
     /** 0 for a whole lot. */
     int mw() {
         return quantity.orElse(0);

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
+import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +15,8 @@ import java.util.regex.Pattern;
  *
  * @param which its reference, its lot or the start of its slot
  * @param row where it is in its file, for error messages
- * @param asked what the bid asks for, or once did. It picks no bid, but the one that a lot alone finds must fit it
+ * @param amount what the bid asks for, or once did. It picks no bid, but the one that a lot alone finds must fit it
+ * @param quantity likewise
  * @param unreferenced whether its reference is left empty, so that it may mean an ended bid that had none
  */
 public record BidName(
@@ -23,8 +25,7 @@ public record BidName(
         String reference,
         String line,
         Optional<Long> row,
-        Optional<Ask> asked,
-        boolean unreferenced) {
+        Optional<Money> amount, Optional<Integer> quantity, boolean unreferenced) {
     /** A file of bids to withdraw. */
     public static final Sheet.Layout<BidName> FILE = new Sheet.Layout<>(
             List.of("lot"),
@@ -39,7 +40,7 @@ public record BidName(
     }
 
     public BidName(String which, String lot, String reference, String line, Optional<Long> row) {
-        this(which, lot, reference, line, row, Optional.empty(), false);
+        this(which, lot, reference, line, row, Optional.empty(), Optional.empty(), false);
     }
 
     public static BidName of(String which) {
@@ -55,21 +56,28 @@ public record BidName(
     }
 
     private static BidName withdrawnIn(Row row) {
-        BidName name = in(row, Optional.empty());
-        return name.isOnlyLot() && row.isFilled("amount")
-                ? in(row, Optional.of(new Ask(Wish.amountIn(row), row.optionalMegawatts("quantity"))))
+        BidName name = in(row);
+        return name.isOnlyLot()
+                ? name.asking(Optional.of(row).filter(_ -> row.isFilled("amount")).map(Wish::amountIn), row.optionalMegawatts("quantity"))
                 : name;
     }
 
-    static BidName in(Row row, Optional<Ask> asked) {
+    public BidName asking(Optional<Money> price, Optional<Integer> megawatts) {
+        return new BidName(which, lot, reference, line, row, price, megawatts, unreferenced);
+    }
+
+    boolean describes(Ask ask) {
+        return amount.stream().allMatch(ask.price()::equals) && (quantity.isEmpty() || quantity.equals(ask.quantity()));
+    }
+
+    static BidName in(Row row) {
         Optional<String> reference = row.note("reference", text -> text);
         return new BidName(
                 row.text("slot", BidName::slotStart).orElse(""),
                 row.lot("lot"),
                 reference.orElse(""),
                 row.text("line", BidName::line).orElse(""),
-                Optional.of(row.number()),
-                asked,
+                Optional.of(row.number()), Optional.empty(), Optional.empty(),
                 row.hasColumn("reference") && reference.isEmpty());
     }
 

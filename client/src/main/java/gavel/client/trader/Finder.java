@@ -102,11 +102,7 @@ final class Finder {
                 && words.getFirst().isNamed()
                 && view.wordsOn(line.id().lot()).anyMatch(word -> !word.isNamed() && !word.isWithdrawal());
         return !fitsAnother
-                && name.asked()
-                        .map(asked -> words.stream()
-                                .anyMatch(word ->
-                                        word.amount.map(asked::describes).orElse(true)))
-                        .orElse(true);
+                && words.stream().anyMatch(word -> word.amount.map(name::describes).orElse(true));
     }
 
     /** The void bids that fit the name. */

@@ -21,7 +21,7 @@ public record Repricing(
             List.of("quantity", "deposit", "reference", "slot", "line"),
             Wish.LISTED,
             row -> new Repricing(
-                    BidName.in(row, Optional.empty()),
+                    BidName.in(row),
                     Wish.amountIn(row),
                     row.optionalMegawatts("quantity"),
                     row.deposit(),

@@ -34,8 +34,7 @@ class MisreadIntentTest {
     void aWithdrawalRowOfADroppedStepLeavesTheOtherStep() {
         main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
         main.send(new Request.Book(List.of(wish("north", 20, ""))));
-        Optional<Ask> dropped = Optional.of(new Ask(money(30), Optional.empty()));
-        BidName row = new BidName("", "north", "", "", Optional.of(2L), dropped, false);
+        BidName row = BidName.of("north", "").asking(Optional.of(money(30)), Optional.empty());
         assertThat(main.plan(new Request.Withdraw(List.of(row)), Consent.NONE).drafts())
                 .isEmpty();
     }
