@@ -33,6 +33,14 @@ This deleted `strays`, `succeeds`, the table of what each kind of word overrides
 
 We did not run the planner again on the request as typed. It looks at amounts to find slips, and nobody may be there to be told, so validators would see which rows an amount had stopped.
 
+## A late book with new marks
+
+Random marks made one thing worse at first. A book that was held up brought back a step that had since been withdrawn by its slot, where the line used to catch it. It also still doubled a file with the same steps.
+Each side now looks for the other. A book that took over a second reads once more before its commit, and gives up if it finds such an instruction. An instruction whose read shows the book's rows fails with a warning,
+and a new bid takes the mark of a row with its words. If that book's commit then arrives, lists say that the withdrawal does not count.
+
+The book does not look in the last second, and commits if that read fails. Marks that hashed the words would close that gap, and would show validators the equal prices of two machines' books.
+
 ## Auctions that 4.0.0 listed
 
 They get the same entries, with three differences. A new single bid with no reference has no mark, so that a machine with 4.0.0 knows a repeat of it. A further bid waits for a read, and its changes carry a guard.
@@ -43,6 +51,10 @@ And since a withdrawal ends only its line there, it is sealed again over each bi
 **Tell which step a book's row was.** If an unseen book turns the steps 30 and 20 into 25 and 15, nothing says which was the 30. If it keeps the 30, only the amounts say so, and to follow them would show validators
 that the price stayed. So a stored change of such a step is ambiguous. With a read, an unchanged step's old slot still names it, since the only other outcome is a command that stops whole.
 
+**Keep the rank of every unchanged step, while ties go by lines.** Let a book have 40 on line 1, and the next add 30 on line 2. A third has one of the two. To keep its rank it must use line 1 for 40 and line 2 for 30,
+so validators would see which price stayed. Keeping both lines, with one sealed as nothing, would hold a deposit that the book has given up. Only a new rule for ties could do it, which matches a book's rows with the bids that it dropped, after the opening.
+A row's `replaces` is hashed before that, so the published rows would no longer show why a tie was won. That rule was not built, and the test stays marked.
+
 **Let a withdrawal of line 1 end a further bid that is on its way.** This was listed as a wrong payment: 30 on line 1, a further 90 that is held up, a withdrawal of line 1 from another machine, and the 90 wins.
 With no delay, the same three instructions leave the 90, and must: the withdrawal names one bid. The second machine sees the same whether the trader forgot the 90 or relies on it, and so does the tally, which goes by dates and not by arrival.
 Any rule that ends the 90 here therefore ends a bid that was wanted. A withdrawal of the lot does end it. The test now holds all three cases.
@@ -52,4 +64,5 @@ Any rule that ends the 90 here therefore ends a bid that was wanted. A withdrawa
 - Two rows for one lot can no longer share a reference, even with one amount. A change of either would end both.
 - A stored change of a step with no reference or line does not count if another machine had set a book in the meantime. 4.0.0 gave it to whichever step had the line.
 - A file that numbers a curve needs `--further` beside steps that have no number.
+- A book with unnamed steps that takes over a second makes one more read.
 - A word from a machine that could not tell the time takes one more entry.

@@ -3,9 +3,13 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Answer;
 import gavel.oracle.history.Played;
 import gavel.oracle.history.Shown;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
@@ -34,6 +38,71 @@ class WrongBidTest {
                 main> place DE 31x70 #1, DE 21x50 #2
                 stands DE 30x70, DE 20x50
                 """);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"held_commit", "stalled"})
+    void aLateBookDoesNotDoubleAFileWithItsSteps(String fault) {
+        check("""
+                main java> list
+                main java %s> set DE 30x70, DE 20x50
+                other> place DE 30x70, DE 20x50
+                arrive
+                stands DE 30x70, DE 20x50
+                """.formatted(fault));
+    }
+
+    @Test
+    void aDelayedBookDoesNotBringBackAStepWithNoReference() {
+        check("""
+                main> set DE 30x70, DE 20x50
+                other java> list
+                other java stalled> set DE 30x70, DE 20x50
+                main> withdraw DE @30x70
+                stands DE 20x50
+                """);
+    }
+
+    @Test
+    void oneWhoseCommitWasAlreadyOnItsWayIsToldInEveryList() {
+        List<Played> played = Oracle.play(Transcript.steps("""
+                main> set DE 30x70, DE 20x50
+                other held_commit> set DE 25x70, DE 15x50
+                main> withdraw DE @30x70
+                arrive
+                main> list
+                main> withdraw DE #1
+                main> list
+                """));
+        assertThat(played.get(2).answer().verdict()).isEqualTo(Answer.Verdict.FAILED);
+        assertThat(played.get(4).answer().words()).contains("nothing says which of them you mean");
+        assertThat(played.getLast().answer().words()).isBlank();
+    }
+
+    @Test
+    void aStoredBidAfterAStoredWithdrawalBringsBackNoWithdrawnOne() {
+        check("""
+                main> place north 50 b
+                other> add north 30 a
+                other> withdraw north a
+                main outage> withdraw north b
+                main outage> place north 30 a
+                main> resend
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aWithdrawalIsStillConfirmedOnceAnotherBidHasItsLine() {
+        List<Played> played = Oracle.play(Transcript.steps("""
+                main> place north 30 b
+                main outage> place north 35 a #1
+                main> withdraw north b
+                main> resend
+                main> withdraw north b
+                """));
+        assertThat(played.get(2).answer().bids()).extracting(Shown::state).containsExactly(Shown.State.ENDED);
+        assertThat(played.getLast().answer().verdict()).isEqualTo(Answer.Verdict.CONFIRMED);
     }
 
     @Test

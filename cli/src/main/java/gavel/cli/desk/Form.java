@@ -3,7 +3,6 @@ package gavel.cli.desk;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
-
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Repricing;
@@ -88,7 +87,14 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
 
         private BidName bareName() {
             return new BidName(
-                    text(slot), Texts.lot(lot), text(reference), text(line), number, Optional.empty(), Optional.empty(), unreferenced.orElse(false));
+                    text(slot),
+                    Texts.lot(lot),
+                    text(reference),
+                    text(line),
+                    number,
+                    Optional.empty(),
+                    Optional.empty(),
+                    unreferenced.orElse(false));
         }
 
         private Wish wish() {

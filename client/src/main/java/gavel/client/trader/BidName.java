@@ -25,7 +25,9 @@ public record BidName(
         String reference,
         String line,
         Optional<Long> row,
-        Optional<Money> amount, Optional<Integer> quantity, boolean unreferenced) {
+        Optional<Money> amount,
+        Optional<Integer> quantity,
+        boolean unreferenced) {
     /** A file of bids to withdraw. */
     public static final Sheet.Layout<BidName> FILE = new Sheet.Layout<>(
             List.of("lot"),
@@ -58,7 +60,9 @@ public record BidName(
     private static BidName withdrawnIn(Row row) {
         BidName name = in(row);
         return name.isOnlyLot()
-                ? name.asking(Optional.of(row).filter(_ -> row.isFilled("amount")).map(Wish::amountIn), row.optionalMegawatts("quantity"))
+                ? name.asking(
+                        Optional.of(row).filter(_ -> row.isFilled("amount")).map(Wish::amountIn),
+                        row.optionalMegawatts("quantity"))
                 : name;
     }
 
@@ -77,7 +81,9 @@ public record BidName(
                 row.lot("lot"),
                 reference.orElse(""),
                 row.text("line", BidName::line).orElse(""),
-                Optional.of(row.number()), Optional.empty(), Optional.empty(),
+                Optional.of(row.number()),
+                Optional.empty(),
+                Optional.empty(),
                 row.hasColumn("reference") && reference.isEmpty());
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One request on its way: it reads, plans, stores, sends and reads again. */
 final class Command {
     /** How long a request waits for a read before it goes by the folder, if it may. Near the close it cannot spare so much. */
-    private static final Duration BRIEF = Duration.ofSeconds(1);
+    static final Duration BRIEF = Duration.ofSeconds(1);
 
     private static final Duration BRIEF_NEAR_CLOSE = Duration.ofMillis(250);
     static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
@@ -253,11 +253,11 @@ final class Command {
                 || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
     }
 
-    private static Duration brief(OwnAuction auction) {
+    static Duration brief(OwnAuction auction) {
         return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
     }
 
-    private static Duration left(OwnAuction auction) {
+    static Duration left(OwnAuction auction) {
         return Duration.ofNanos(auction.info().closeNs()
                 - auction.trader.client.clock().runningNs().orElseGet(Times::nowNs));
     }

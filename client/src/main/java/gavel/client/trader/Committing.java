@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Fate;
+import gavel.client.Moment;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Receipt;
@@ -10,8 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Sends a book: first its members, and its commit once they all have receipts. The commit is never stored before it is sent. So
@@ -75,13 +79,55 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                 .filter(fate -> !(fate instanceof Fate.Acknowledged))
                 .toList();
         if (lacking.isEmpty()) {
+            overtaken().ifPresent(lot -> {
+                giveUp();
+                var _ = auction.trader.stores.flush();
+                throw new BookNotSet(
+                        true,
+                        "a bid with no reference on %s was placed or changed while the book was on its way, and may be any of its rows there: give it again if you still mean it"
+                                .formatted(lot));
+            });
             return commit;
         }
         if (stored.sealed().stream().allMatch(StoppedEmptyBooks::isMemberOfOne)
                 && lacking.getFirst().against().equals(Optional.of(Reason.NO_ROOM))) {
             return new StoppedEmptyBooks(auction).commit().orElseThrow(() -> notSet(lacking));
         }
-        // This commit will never be sent, so the folder need keep no funds for it.
+        giveUp();
+        throw notSet(lacking);
+    }
+
+    /**
+     * A lot where a later instruction may mean a row that has a new mark, which would then double that bid or bring it back. From
+     * now on every read shows the rows. So only a book that was held up looks, unless the close leaves no time.
+     */
+    private Optional<String> overtaken() {
+        OwnAuction auction = stored.auction();
+        Word first = stored.sealed().getFirst();
+        Map<String, Set<Long>> unnamed = stored.sealed().stream()
+                .filter(Word::hasUnnamedMark)
+                .collect(Collectors.groupingBy(
+                        row -> row.id.lot(), Collectors.mapping(row -> row.mark, Collectors.toSet())));
+        if (unnamed.isEmpty()
+                || first.origin().given().until(Moment.now()).compareTo(Command.BRIEF) < 0
+                || Command.left(auction).compareTo(Command.BRIEF) < 0) {
+            return Optional.empty();
+        }
+        var _ = Survey.await(auction.survey.start(), Command.brief(auction));
+        return auction.look(view -> unnamed.entrySet().stream()
+                .filter(lot -> view.present()
+                        .lines()
+                        .words(lot.getKey())
+                        .filter(word -> word.hasUnnamedMark() && !word.isInSet() && !word.sweeps())
+                        .anyMatch(word -> word.precedence.overrides(first.precedence)
+                                && !lot.getValue().contains(word.mark)))
+                .map(Map.Entry::getKey)
+                .min(Comparator.naturalOrder()));
+    }
+
+    /** Its commit will never be sent, so the folder need keep no funds for it. */
+    private void giveUp() {
+        OwnAuction auction = stored.auction();
         var _ = auction.trader.stores.look(() -> {
             Optional<Word> bid = stored.sealed().stream()
                     .filter(word -> !word.isWithdrawal())
@@ -89,7 +135,6 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
             bid.ifPresent(word -> auction.store.learn(new Fact.Excluded(word.slot)));
             return bid;
         });
-        throw notSet(lacking);
     }
 
     private void sendCommit(Entries commit) {

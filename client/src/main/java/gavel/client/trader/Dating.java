@@ -189,6 +189,10 @@ final class Dating {
                 .collect(Collectors.partitioningBy(other -> view.hasMarks() && other.mark == word.mark));
         long joined = byJoined.getOrDefault(true, List.of()).stream()
                 .filter(first::hasWordsOf)
+                .filter(other -> view.line(other.id)
+                        .top()
+                        .filter(top -> !top.source().isWithdrawal())
+                        .isPresent())
                 .map(other -> other.id)
                 .distinct()
                 .count();

@@ -102,7 +102,8 @@ final class Finder {
                 && words.getFirst().isNamed()
                 && view.wordsOn(line.id().lot()).anyMatch(word -> !word.isNamed() && !word.isWithdrawal());
         return !fitsAnother
-                && words.stream().anyMatch(word -> word.amount.map(name::describes).orElse(true));
+                && words.stream()
+                        .anyMatch(word -> word.amount.map(name::describes).orElse(true));
     }
 
     /** The void bids that fit the name. */

@@ -230,6 +230,12 @@ final class LineIndex {
         Map<Boolean, List<Word>> offByLapse = fates.stream()
                 .filter(fate -> !fate.isOnItsLine())
                 .collect(Collectors.groupingBy(Fate::hasLapsed, Collectors.mapping(Fate::entry, Collectors.toList())));
+        Set<Word> aside = Set.copyOf(offByLapse.getOrDefault(false, List.of()));
+        ofTheProven.stream()
+                .filter(fate -> aside.contains(fate.entry()))
+                .forEach(fate -> fate.replaces()
+                        .ifPresent(bid -> enders.computeIfAbsent(bid, _ -> new TreeSet<>(highestFirst))
+                                .add(fate.entry())));
         Set<Word> off = offByLapse.values().stream().flatMap(List::stream).collect(Collectors.toSet());
         Map<Line, List<Word>> lines = new LinkedHashMap<>(byLot.getOrDefault(lot, Map.of()));
         lines.replaceAll((_, line) -> withEndings(without(off, line), enders));

@@ -6,9 +6,11 @@ import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Plans new bids: which of them are repeats, and which lines the others take. */
@@ -73,8 +76,16 @@ final class Placing {
         private final Set<Said> takenBack = new HashSet<>();
         private boolean unreadableTakenBack;
 
+        /** The rows with no reference of a book whose commit may yet come. A bid with the words of one is that bid. */
+        private final Map<Optional<Ask>, Deque<Word>> staged;
+
         OnLot(String lot) {
             this.lot = lot;
+            this.staged = view.staged().getOrDefault(lot, Map.of()).values().stream()
+                    .filter(row ->
+                            row.hasUnnamedMark() && view.lastWith(lot, row.mark).isEmpty())
+                    .sorted(Comparator.comparing(row -> row.id.line()))
+                    .collect(Collectors.groupingBy(row -> row.amount, Collectors.toCollection(ArrayDeque::new)));
             noteTakenBack();
             for (LineView line : view.on(lot)) {
                 line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
@@ -366,6 +377,10 @@ final class Placing {
                 return planner.mark(lot, wish.reference());
             } else if (planner.setting.writeOnly()) {
                 return Planner.randomMark();
+            }
+            Deque<Word> rows = staged.getOrDefault(Optional.of(wish.ask()), new ArrayDeque<>());
+            if (!rows.isEmpty()) {
+                return rows.remove().mark;
             }
             while (true) {
                 int twin = nextMark.merge(twins(wish), 1, Integer::sum) - 1;

@@ -11,17 +11,23 @@ record Unfinished(View view) {
     }
 
     private Stream<String> lapsed() {
-        return view.untimed()
+        Stream<Word> undated = view.untimed()
                 .filter(word -> view.isOpen()
                         ? Instruction.isOpen(view, word)
-                        : view.hasLapsed(word) && !Instruction.hasOtherSeals(view, word))
+                        : view.hasLapsed(word) && !Instruction.hasOtherSeals(view, word));
+        // An earlier book may have come only after a step's withdrawal.
+        Stream<Word> ofSteps = view.lots()
+                .flatMap(view::wideWithdrawals)
+                .filter(word -> view.isOpen() && view.turn(word) > 0 && !view.isVoid(word))
+                .filter(word -> word.hasUnnamedMark() && !word.sweeps() && !word.isUntimed() && !view.hasHeir(word));
+        return Stream.concat(undated, ofSteps)
                 .flatMap(word -> whyLapsed(word).stream()
                         .map(why -> "your %s on %s does not count, since %s"
                                 .formatted(word.reaches(Reach.NOTHING) ? "new bid" : "change", word.id.lot(), why)));
     }
 
     private Optional<String> whyLapsed(Word word) {
-        long latest = Instruction.estimate(word).orElse(Long.MAX_VALUE);
+        long latest = Instruction.estimate(word).orElse(word.isUntimed() ? Long.MAX_VALUE : word.precedence.revision());
         return switch (new Instruction(view, word).resolve(latest).fate()) {
             case SUPERSEDED -> Optional.empty();
             case AMBIGUOUS ->

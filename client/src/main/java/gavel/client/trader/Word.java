@@ -231,6 +231,10 @@ final class Word {
         return mark != GUARD && KeySecrets.isOfAReference(mark);
     }
 
+    boolean hasUnnamedMark() {
+        return sealedMark != Entries.NO_MARK && !KeySecrets.isOfAReference(sealedMark);
+    }
+
     /** The mark of its reference. All bids that have none share that of the empty text. */
     long name() {
         return isNamed() ? mark : Entries.NO_MARK;

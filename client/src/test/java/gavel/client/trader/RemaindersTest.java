@@ -343,6 +343,19 @@ class RemaindersTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,UNREAD", "false,UNREAD", "true,NEVER_READ", "false,NEVER_READ"})
+    void aChangeOfAStepTakesNoStepOfAnUnseenBook(boolean withdraws, Way way) {
+        main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
+        String slot = main.bids().getFirst().slot().toString();
+        other.send(new Request.Book(List.of(wish("north", 25, ""), wish("north", 15, ""))));
+        assertThat(verdicts(main.send(way, withdraws ? withdraw(slot) : replace(slot, 390))))
+                .doesNotContain(Verdict.DONE);
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 15", "north 25");
+        assertThat(lapsed()).singleElement().asString().contains("nothing says which");
+    }
+
     @Test
     void aChangeFindsItsReferenceInANewBidOnItsLine() {
         main.send(place(wish("north", 100, "a"), wish("south", 100, "b")));
