@@ -165,7 +165,8 @@ class RefillingTest {
         EntryQuestion question = EntryQuestion.sign(
                 cluster, auction, ANNA, new EntryQuestion.Body(LAST, false, true, 1, new byte[0], new byte[0]));
         return http.sendAsync(
-                        HttpRequest.newBuilder(PlainHttp.address(cluster, LAST, Urls.ownEntries(auction)))
+                        HttpRequest.newBuilder(
+                                        PlainHttp.address(cluster, LAST, Urls.withEdition(Urls.ownEntries(auction))))
                                 .POST(HttpRequest.BodyPublishers.ofByteArray(Wire.encode(question)))
                                 .build(),
                         BodyHandlers.discarding())

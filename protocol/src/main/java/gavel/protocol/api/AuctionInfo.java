@@ -29,6 +29,12 @@ public record AuctionInfo(
         Stage stage,
         @Added Optional<List<Integer>> withdrawn,
         Optional<String> reason) {
+    public AuctionInfo {
+        if (lots < 0) {
+            throw new IllegalArgumentException("an auction of " + lots + " lots");
+        }
+    }
+
     public AuctionInfo(Digest id, String name, long closeNs, int lots, Stage stage, Optional<String> reason) {
         this(id, name, closeNs, Edition.NEWEST.field(), lots, stage, Optional.empty(), reason);
     }
