@@ -130,7 +130,7 @@ test("asking for the amount that stands is not said to have a receipt because th
   await see(desk, "No receipt yet: 1");
   // The second reading of the folder was asked for after the answer, and the third after that was shown.
   for (let reading = 0; reading < 3; reading++) {
-    await desk.waitForResponse("**/bids?*");
+    await desk.waitForResponse("**/bids?stored=*");
   }
   assert.match(await text(desk), /No receipt yet: 1.*whose change is pending/s);
 });

@@ -226,8 +226,8 @@ export const readFile = (kind: Form["kind"], file: File) =>
 export function auctionApi(auction: Hex) {
   const at = (what: string) => `auctions/${auction}/${what}`;
   return {
-    bids: () => call<Statement>(at("bids")),
-    storedBids: () => call<Statement>(at("bids?stored=true")),
+    bids: () => call<Statement>(at("bids?earlier=recent")),
+    storedBids: () => call<Statement>(at("bids?stored=true&earlier=recent")),
     listing: () => call<Listing>(at("listing")),
     pulse: () => call<Pulse>(at("pulse")),
     end: () => call<Auction>(at("end")),

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Client;
 import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.lang.ref.Reference;
@@ -15,9 +17,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastDaysTest {
     @Test
@@ -37,9 +40,6 @@ class PastDaysTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a running program keeps every earlier book of an open auction in memory",
-            withExceptions = AssertionError.class)
     void aTraderThatKeepsRunningLetsAnEarlierBookOfTheOpenDayLeaveMemory(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder);
                 Client client = venue.newClient()) {
@@ -48,7 +48,8 @@ class PastDaysTest {
             Trader trader = new Trader(client, AccountFolder.open(player.home));
             WeakReference<Digest> slot = firstSlot(trader, player);
             for (int euros = 51; euros <= 53; euros++) {
-                player.run(player.home, "bid set " + venue.file("lot,amount\nnorth," + euros));
+                player.run(
+                        player.home, "bid set " + venue.file("lot,amount\nnorth," + euros + "\neast,70".repeat(600)));
             }
             assertThat(trader.bids(player.auction())
                             .refresh(Progress.NONE)
@@ -56,12 +57,21 @@ class PastDaysTest {
                             .amount())
                     .contains(new Money(5_300));
             assertLeavesMemory(slot, trader);
+            Wish first = Wish.of("north", new Money(5_000), Optional.empty(), "");
+            assertThat(trader.bids(player.auction())
+                            .place(List.of(first), false, Progress.NONE)
+                            .rows())
+                    .extracting(Outcome.Row::verdict)
+                    .containsExactly(Outcome.Verdict.PASSED_OVER);
         }
     }
 
     private static Player hydro(Venue venue) {
         return new Player(
-                venue, "hydro", 500, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+                venue,
+                "hydro",
+                1_000_000,
+                Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
     }
 
     /** A listed bid has its word's own slot, which lives as long as the word. */

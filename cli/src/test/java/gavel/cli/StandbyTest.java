@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Weather.Fault;
@@ -13,11 +14,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has set a large book, and then one of two rows. A folder that is made from its key then takes over. */
 class StandbyTest {
@@ -68,13 +69,33 @@ class StandbyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the swept books can tell whether a new bid is a repeat",
-            withExceptions = AssertionError.class)
     void itSendsABidWithoutReadingTheSweptBook() throws IOException {
         Path standby = player.bareKey(player.home);
         player.run(standby, "bid place south 60");
         assertThat(rowsIn(standby)).isEqualTo(2);
+    }
+
+    @Test
+    void afterAPostponementItReadsOnlyTheLastBooksAndStillKnowsARepeat() throws IOException {
+        Player wind = new Player(venue, "wind", 10_000_000, player.close().plusSeconds(600));
+        for (String rows : List.of("south,80\n" + "east,70\n".repeat(4_500), "north,40", "north,50")) {
+            assertThat(wind.run(wind.home, "bid set " + venue.file("lot,amount\n" + rows))
+                            .exit())
+                    .isZero();
+        }
+        wind.postpone(Player.LOTS);
+        Path standby = wind.bareKey(wind.home);
+        for (Path machine : List.of(standby, wind.home)) {
+            assertThat(wind.run(machine, "bid again").exit()).as(wind::story).isZero();
+            assertThat(wind.run(machine, "bid place south 80").err()).contains("given before");
+        }
+        assertThat(Player.listed(wind.run(standby, "bid list --json"), "state", "acknowledged"))
+                .containsExactly("north 50");
+        try (Stream<Path> files = Files.walk(standby)) {
+            assertThat(files.mapToLong(file -> file.toFile().length()).sum())
+                    .as("bytes, of which each row takes over 100")
+                    .isLessThan(450_000);
+        }
     }
 
     private static int rowsIn(Path machine) {

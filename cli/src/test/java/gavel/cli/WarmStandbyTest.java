@@ -20,7 +20,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby's folder has read the auction once, before the main machine set a large book. */
 class WarmStandbyTest {
@@ -31,7 +30,6 @@ class WarmStandbyTest {
 
     /** Slow pages stand in for a larger book. The read has several, and never stalls. */
     @Test
-    @ExpectedToFail(value = "the command gives up a read that is advancing", withExceptions = AssertionError.class)
     void itWithdrawsABidThatItHasYetToRead(@TempDir Path folder) throws Exception {
         Weather fair = new Weather();
         try (var cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, fair::clock, fair, (_, request) -> {
@@ -62,9 +60,6 @@ class WarmStandbyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no book is skipped that follows the bid of a conditional change",
-            withExceptions = AssertionError.class)
     void afterItsWithdrawalANewFolderStillSkipsTheSweptBook(@TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);

@@ -70,4 +70,15 @@ class FalseAnswersTest {
                 other> place north 50
                 """);
     }
+
+    @Test
+    void aListDoubtsABidThatOnlyAHeldBooksSweepWouldEnd() {
+        check("""
+                main> place north 52, north 22
+                main held_commit> set
+                main> place north 37 #1
+                main> list
+                arrive
+                """);
+    }
 }

@@ -210,7 +210,7 @@ final class EntrySearch {
             Reply reply = client.call(
                             validator,
                             shard,
-                            Call.post(Urls.withEdition(Urls.ownEntries(auction.id(), extent.since())), signed))
+                            Call.post(Urls.withEdition(Urls.ownEntries(auction.id(), extent.omission())), signed))
                     .get();
             long answeredNs = System.nanoTime();
             if (reply.status() == Urls.ARCHIVED_STATUS) {
@@ -226,6 +226,7 @@ final class EntrySearch {
                 continue;
             }
             Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
+            extent.onPage().accept(answer.entries().count());
             Findings.Shown shown = findings.take(validator, answer);
             if (shown == Findings.Shown.FORGERY) {
                 // A liar's lane can put one on an honest validator's disk, so it is a lie only once it has been

@@ -1,15 +1,19 @@
 package gavel.client;
 
+import gavel.protocol.api.Omission;
+import java.util.function.IntConsumer;
+
 /**
  * How much of an account's entries a search is to find.
  *
- * @param since validators may leave out the members of sets with a lower revision
+ * @param omission what validators may leave out
  * @param most once it has found so many, the search ends with a shortfall
+ * @param onPage is told how many entries each answer has, before they are checked
  */
-public record Extent(long since, int most) {
-    public static final Extent ALL = from(0);
+public record Extent(Omission omission, int most, IntConsumer onPage) {
+    public static final Extent ALL = without(Omission.NONE);
 
-    public static Extent from(long revision) {
-        return new Extent(revision, Integer.MAX_VALUE);
+    public static Extent without(Omission omission) {
+        return new Extent(omission, Integer.MAX_VALUE, _ -> {});
     }
 }

@@ -14,7 +14,6 @@ import gavel.client.trader.Means;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Plan;
 import gavel.client.trader.Progress;
-import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.node.web.Board;
 import gavel.protocol.Listing;
@@ -102,15 +101,6 @@ final class Desk {
         return overview(trader.knownAuctions(), Optional.empty(), Optional.empty());
     }
 
-    Statement statement(Digest auction, Progress progress) {
-        return bids(auction).statement(progress);
-    }
-
-    /** Needs no validator, so the page can list the bids through any outage. */
-    Statement storedStatement(Digest auction) {
-        return bids(auction).storedStatement();
-    }
-
     Listing listing(Digest auction) {
         return bids(auction).listing();
     }
@@ -159,7 +149,7 @@ final class Desk {
                 refusal);
     }
 
-    private Bids bids(Digest auction) {
+    Bids bids(Digest auction) {
         Located found = locate(auction);
         return found.trader().bids(found.auction());
     }

@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import gavel.client.sheet.Sheet;
+import gavel.client.trader.Bids;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Statement;
 import gavel.node.web.LoopbackServer;
@@ -106,8 +107,12 @@ final class DeskServer implements AutoCloseable {
 
     /** Every book that was set adds its rows to the earlier amounts, so a program can ask to go without them. */
     private static Statement statement(Desk desk, RoutingContext http, Progress progress) {
-        Statement all = stored(http) ? desk.storedStatement(auction(http)) : desk.statement(auction(http), progress);
-        return Boolean.parseBoolean(http.request().getParam("earlier", "true"))
+        String earlier = http.request().getParam("earlier", "true");
+        Bids bids = Boolean.parseBoolean(earlier)
+                ? desk.bids(auction(http))
+                : desk.bids(auction(http)).recent();
+        Statement all = stored(http) ? bids.storedStatement() : bids.statement(progress);
+        return Boolean.parseBoolean(earlier) || earlier.equals("recent")
                 ? all
                 : new Statement(all.auction(), all.bids(), List.of(), all.exposure(), all.caveats());
     }

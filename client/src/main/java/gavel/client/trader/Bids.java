@@ -26,15 +26,27 @@ public final class Bids {
     private final OwnAuction auction;
     private final Trader trader;
 
+    private final boolean listsSweptBooks;
+
     Bids(OwnAuction auction) {
+        this(auction, true);
+    }
+
+    private Bids(OwnAuction auction, boolean listsSweptBooks) {
         this.auction = auction;
         this.trader = auction.trader;
+        this.listsSweptBooks = listsSweptBooks;
+    }
+
+    /** The same, but its statements may leave out the rows of large earlier books, which then take no memory. */
+    public Bids recent() {
+        return new Bids(auction, false);
     }
 
     /** Reads, and makes every check that {@link #send} would. It reports mistakes and slips, and seals nothing. */
     public Plan plan(Request request, Consent consent) {
-        return new Command(Caller.direct(trader.given()), consent, Progress.NONE, Futures.PATIENCE)
-                .plan(auction, request);
+        Command command = new Command(Caller.direct(trader.given()), consent, Progress.NONE, Futures.PATIENCE);
+        return auction.sweptBooks.keptDuring(() -> command.plan(auction, request));
     }
 
     /**
@@ -58,10 +70,11 @@ public final class Bids {
     private Outcome send(Command command, Request request) {
         boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
         try {
-            return command.send(auction, request);
+            return auction.sweptBooks.keptDuring(() -> command.send(auction, request));
         } finally {
             if (isBook) {
                 trader.booksUnderWay.remove(auction.id);
+                auction.sweptBooks.letGo();
             }
         }
     }
@@ -120,17 +133,17 @@ public final class Bids {
 
     /** What the folder has, without the cluster. Its doubt is that of this process's last read. */
     public Statement storedStatement() {
-        var _ = auction.recall();
+        recall();
         return statement(auction.survey.last());
     }
 
     public List<OwnBid> stored() {
-        return storedStatement().bids();
+        return recent().storedStatement().bids();
     }
 
     /** The bids of a {@link #statement}. It throws if that has a doubt. */
     public List<OwnBid> refresh(Progress progress) {
-        Survey.Reading reading = read(progress);
+        Survey.Reading reading = recent().read(progress);
         Statement statement = statement(reading);
         reading.shortfall().ifPresent(shortfall -> {
             throw shortfall;
@@ -164,7 +177,7 @@ public final class Bids {
             case OPEN -> finish(progress);
             case CANCELLED -> followPostponement(progress);
             default -> {
-                var _ = statement(progress);
+                var _ = recent().statement(progress);
             }
         }
     }
@@ -203,7 +216,7 @@ public final class Bids {
 
     private void finish(Progress progress) {
         if (!hasWordsToSend()) {
-            var _ = read(progress);
+            var _ = recent().read(progress);
         }
         if (hasWordsToSend()) {
             new Command(Caller.direct(trader.given()), Consent.NONE, progress, Futures.PATIENCE).finish(auction);
@@ -227,7 +240,7 @@ public final class Bids {
 
     /** Any key reads a public row, so it is asked for even if the entries could not be. */
     private Survey.Reading read(Progress progress) {
-        var _ = auction.recall();
+        recall();
         if (auction.look(view -> view.present().lastRead().isEmpty())) {
             // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
             var _ = new ListingRead(trader, auction.info()).read(progress);
@@ -241,14 +254,23 @@ public final class Bids {
                         trader.keys,
                         progress);
             } catch (ClusterException e) {
-                return new Survey.Reading(reading.shortfall().or(() -> Optional.of(e)), reading.unseen());
+                return new Survey.Reading(
+                        reading.shortfall().or(() -> Optional.of(e)), reading.unseen(), reading.hidesExposure());
             }
         }
         return reading;
     }
 
+    private void recall() {
+        if (listsSweptBooks) {
+            auction.sweptBooks.keep();
+            var _ = auction.recall();
+        }
+    }
+
     private Statement statement(Survey.Reading reading) {
         auction.sender.collect();
+        auction.sweptBooks.letGo();
         List<String> notes = new ArrayList<>(trader.stores.flush());
         notes.addAll(auction.look(view -> new Unfinished(view).notes().toList()));
         if (auction.look(view -> view.present().skipping().below() > 0)) {
@@ -273,8 +295,8 @@ public final class Bids {
             return Optional.of("a book is being set");
         }
         return Optional.of("a book from this folder may yet count: set a book to settle that")
-                .filter(_ -> view.staged().values().stream()
-                        .flatMap(lines -> lines.values().stream())
-                        .anyMatch(Word::isOwn));
+                .filter(_ -> view.lotsAwaitingACommit(Word::isOwn, _ -> true)
+                        .findAny()
+                        .isPresent());
     }
 }

@@ -89,7 +89,7 @@ final class Command {
 
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
-            reading = Survey.await(read.answer(), LONGER);
+            reading = awaitUnlessInOutage(read);
             requireReady(read.auction(), request, reading);
             stored = store(read.auction(), request, reading);
         } else if (!stored.planned().isClean()
@@ -109,6 +109,17 @@ final class Command {
         } catch (RuntimeException e) {
             return brokenOff(stored, e);
         }
+    }
+
+    /** A read that a command gives up ends with its process, so the next try would get no further. */
+    private Survey.Reading awaitUnlessInOutage(Read read) {
+        Survey.Reading reading = Survey.await(read.answer(), LONGER);
+        if (!read.answer().isDone() && lacksTime(read.auction())) {
+            askTheTime(read.auction());
+        }
+        return lacksTime(read.auction()) && read.auction().survey.largestPage() == 0
+                ? reading
+                : Survey.await(read.answer());
     }
 
     /** Callers take an exception to mean that nothing has changed, so none may pass once the entries are stored. */
@@ -185,13 +196,8 @@ final class Command {
     private Read read(OwnAuction addressed, Request request, boolean preview) {
         OwnAuction auction = route(addressed, request);
         requireOpen(auction, request);
-        if (request instanceof Request.Place) {
-            // A row that any earlier book had is a repeat, and must not come back.
-            auction.store.skipNothing();
-        }
-        if (request instanceof Request.Place(List<Wish> wishes)
-                && auction.trader.stores.look(() -> wishes.stream().anyMatch(auction.store::mayHaveLeftOut))) {
-            var _ = auction.recall();
+        if (request instanceof Request.Place(List<Wish> wishes)) {
+            auction.expect(wishes);
         }
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         boolean hasBeenRead = auction.canPlan() && auction.hasBeenRead();
@@ -199,6 +205,11 @@ final class Command {
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
                 ? Survey.await(answer, preview ? LONGER : brief(auction))
                 : Survey.await(answer);
+        if (!preview && !answer.isDone() && auction.survey.largestPage() >= Shortcut.WORTH_IT) {
+            // The folder is a whole book behind, and a change by what it knows would have to be checked against every
+            // book since.
+            reading = Survey.await(answer, left(auction).minus(NEAR_CLOSE));
+        }
         if (!route(auction, request).equals(auction)) {
             return read(auction, request, preview);
         }

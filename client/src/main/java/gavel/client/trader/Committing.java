@@ -8,7 +8,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Receipt;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         commit.ifPresent(this::sendCommit);
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
-        slot.ifPresent(this::cutShort);
+        auction.sweptBooks.cutShort();
         Survey.Reading reading = Survey.await(answer, patience);
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
@@ -46,30 +45,6 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
             Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
             return new Outcome(view.auction(), verdicts.rows(), caveats.orInDoubt(unsure), slot);
         });
-    }
-
-    private void cutShort(Digest commit) {
-        OwnAuction auction = stored.auction();
-        if (auction.trader.stores.flush().isEmpty()) {
-            var _ = auction.look(view -> {
-                List<Word> members = view.present().sets().membersOf(commit);
-                if (view.listings().size() == 1
-                        && !members.isEmpty()
-                        && members.stream()
-                                .allMatch(word -> word.isProven()
-                                        && view.line(word.id).top().equals(Optional.of(word)))) {
-                    List<Fact.Tie> ties = new ArrayList<>();
-                    for (Word word : members) {
-                        view.line(word.id)
-                                .tieRank(word)
-                                .filter(rank -> !word.rank().equals(Optional.of(rank)))
-                                .ifPresent(rank -> ties.add(new Fact.Tie(word.slot, rank)));
-                    }
-                    auction.store.cutShortAt(members.getFirst().precedence.revision(), ties);
-                }
-                return members;
-            });
-        }
     }
 
     /** Returns the commit to send. */

@@ -31,6 +31,7 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
             Optional<Digest> wanted,
             Money unseen) {
         BigInteger held = BigInteger.ZERO;
+        BigInteger unseenDeposits = BigInteger.valueOf(unseen.cents());
         Money least = Money.MAX;
         boolean holdsMore = false;
         for (AccountInfo.Admission admission : admissions) {
@@ -38,6 +39,9 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
             BigInteger cents = holdings.cents();
             holdsMore |= !holdings.unknown().isEmpty();
             held = held.add(cents);
+            if (!words.apply(admission.auction()).hasLimit()) {
+                unseenDeposits = unseenDeposits.subtract(cents);
+            }
             if (cents.signum() > 0 || wanted.equals(Optional.of(admission.auction()))) {
                 least = Collections.min(List.of(least, admission.funds()));
             }
@@ -45,7 +49,7 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
         List<UncommittedBooks> books = admissions.stream()
                 .map(admission -> new UncommittedBooks(words.apply(admission.auction())))
                 .toList();
-        return new Funds(least, held.max(BigInteger.valueOf(unseen.cents())), holdsMore, books);
+        return new Funds(least, held.add(unseenDeposits.max(BigInteger.ZERO)), holdsMore, books);
     }
 
     /** As a new book in this listing finds them, since it ends the earlier ones. */

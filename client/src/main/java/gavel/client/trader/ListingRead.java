@@ -8,6 +8,7 @@ import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
@@ -15,19 +16,28 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
-/** One read of the account's entries in one listing, into its store. */
-record ListingRead(Trader trader, AuctionInfo auction) {
+/**
+ * One read of the account's entries in one listing, into its store.
+ *
+ * @param onPage as in {@link Extent}
+ */
+record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     /** A read that has stalled gives up far sooner by itself. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    ListingRead(Trader trader, AuctionInfo auction) {
+        this(trader, auction, _ -> {});
+    }
+
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Progress progress) {
-        if (auction.hasEnded()) {
-            var _ = trader.auction(auction.id()).recall();
-        }
+
         readBackWithNewKeys();
         boolean complete = trader.stores.look(this::lacksNothing);
         // Early releases did not refill a cancelled listing, so a quorum can gain its entries later.
@@ -70,7 +80,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                         trader.name(),
                         trader.keys.likeliest(),
                         knownSlots(),
-                        Extent.from(skipping(Skipping::below))));
+                        Extent.without(Omission.below(skipping(Skipping::below), IntStream.empty()))));
     }
 
     private void readBackWithNewKeys() {
@@ -90,15 +100,16 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     private boolean lacksNothing() {
         Words words = store().words();
-        return words.isComplete() && (words.terms().isPresent() || words.isOld());
+        return words.isComplete()
+                && !words.skipping().mayLackRows()
+                && (words.terms().isPresent() || words.isOld());
     }
 
     /** Keeps what it finds. If much is unknown, it first reads all but the members of sets, to see which books it can skip. */
     private FoundEntries search(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
-        boolean maySkip = !auction.hasEnded() && skipping(Skipping::isAllowed);
-        long since = maySkip ? skipping(Skipping::below) : 0;
-        if (maySkip && since == 0) {
-            FoundEntries few = entries(key, new Extent(0, Skipping.FEW));
+        long since = skipping(Skipping::below);
+        if (since == 0) {
+            FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
             if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
                 return keep(few, terms);
             }
@@ -108,11 +119,16 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     }
 
     private FoundEntries search(SigningKey key, long since, CompletableFuture<Terms> terms, Progress progress) {
-        FoundEntries found = keep(entries(key, Extent.from(since)), terms).complete();
-        if (since > 0) {
+        Set<String> lots = skipping(Skipping::wholeLots);
+        Terms listed = Futures.join(terms);
+        Omission omission = Omission.below(
+                since, lots.stream().filter(lot -> listed.lot(lot).isPresent()).mapToInt(listed::position));
+        FoundEntries found = keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms)
+                .complete();
+        if (since > 0 && !auction.hasEnded()) {
             trader.sender(auction.id()).lookUp(progress);
         }
-        long next = skipping(skipping -> skipping.afterReading(since, found));
+        long next = skipping(skipping -> skipping.afterReading(since, lots, found, auction.stage() == Stage.CANCELLED));
         return next == since ? found : search(key, next, terms, progress);
     }
 

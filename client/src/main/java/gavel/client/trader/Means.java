@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param doubt the same
  */
 public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Money> excess, Optional<String> doubt) {
-    private record Part(Optional<Money> exposure, Caveats caveats) {}
+    private record Part(Optional<Money> exposure, Caveats caveats, boolean isHidden) {}
 
     /** Reads the bids under credit limits, and all others too if a waiting payout's money may be serving them. */
     public static Means read(Trader trader, AccountInfo account, List<AuctionInfo> auctions) {
@@ -34,7 +34,8 @@ public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Mon
                 .reduce((one, other) -> new Money(Math.min(Money.MAX_CENTS, one.cents() + other.cents())));
         Money free = new Money(
                 Math.max(0, balance.free().cents() - exposure.orElse(Money.ZERO).cents()));
-        boolean known = parts.stream().noneMatch(it -> it.caveats().alerts().contains(Caveats.UNKNOWN_EXPOSURE));
+        boolean known = parts.stream()
+                .noneMatch(it -> it.isHidden() || it.caveats().alerts().contains(Caveats.UNKNOWN_EXPOSURE));
         return new Means(
                 Optional.of(free).filter(_ -> known),
                 exposure.filter(_ -> known),
@@ -46,7 +47,9 @@ public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Mon
         Survey.Reading reading = Survey.await(auction.survey.start());
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
-        return auction.look(
-                view -> new Part(auction.exposure(view), auction.caveats(view, reading, List.of(), unwritten)));
+        return auction.look(view -> new Part(
+                auction.exposure(view),
+                auction.caveats(view, reading, List.of(), unwritten),
+                reading.refusal().isPresent() && view.present().hasLimit()));
     }
 }

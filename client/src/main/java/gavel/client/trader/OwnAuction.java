@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
@@ -30,6 +31,7 @@ final class OwnAuction {
     final Stores.Store store;
     final Sender sender;
     final Survey survey;
+    final SweptBooks sweptBooks = new SweptBooks(this);
 
     private final AtomicBoolean finishesBeforeTheClose = new AtomicBoolean();
 
@@ -67,19 +69,34 @@ final class OwnAuction {
                 .toList();
         AuctionInfo info = info();
         Optional<VerifyingKey> key = admission().map(AccountInfo.Admission::key);
-        Words present = listings.getLast();
-        if (listings.size() > 1 || info.stage() != Stage.OPEN || !present.isAllUnder(key) || present.needsPast()) {
-            listings.forEach(words -> trader.stores.of(words.auction()).recall());
-        }
+        listings.stream()
+                .filter(words -> !words.hasOneKey() || words.needsPast())
+                .forEach(words -> trader.stores.of(words.auction()).recall());
         return new View(info, listings, key, trader.keys.all());
     }
 
     /** From now on a view has the earlier books too. Returns whether it lacked them. */
     boolean recall() {
+        return recall(_ -> true);
+    }
+
+    /** A row that any earlier book had is a repeat, and must not come back. So the next read and view show those of their lots. */
+    void expect(List<Wish> wishes) {
+        List<String> lots = wishes.stream().map(Wish::lot).toList();
+        var _ = recall(listing -> {
+            listing.words().skipping().readWhole(lots);
+            return wishes.stream().anyMatch(listing::mayHaveLeftOut);
+        });
+    }
+
+    private boolean recall(Predicate<Stores.Store> isNeeded) {
         return trader.stores.look(() -> {
-            boolean lacked = store.words().lacksPast();
-            store.recall();
-            return lacked;
+            List<Stores.Store> lacking = trader.catalogue.lineage(id).stream()
+                    .map(listing -> trader.stores.of(listing.id()))
+                    .filter(listing -> isNeeded.test(listing) && listing.words().lacksPast())
+                    .toList();
+            lacking.forEach(Stores.Store::recall);
+            return !lacking.isEmpty();
         });
     }
 
@@ -187,7 +204,7 @@ final class OwnAuction {
         List<String> alerts = new ArrayList<>(moreAlerts);
         excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft)
                 .ifPresent(alerts::add);
-        if (funds.holdsMore() && !info().hasEnded()) {
+        if ((funds.holdsMore() || reading.hidesExposure()) && !info().hasEnded()) {
             alerts.add(Caveats.UNKNOWN_EXPOSURE);
         }
         reading.refusal()

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ final class Sets {
     private final Map<Name, Word> unfulfilled = new HashMap<>();
     private final Map<Digest, List<Word>> membersByCommit = new HashMap<>();
 
+    /** By their commits, the members of sets that are swept and not whole. */
+    private final Map<Digest, List<Word>> parts = new HashMap<>();
+
     /** The staged member or the commit in this slot. */
     Optional<Word> in(Digest slot) {
         return Optional.ofNullable(staged.getOrDefault(slot, commits.get(slot)));
@@ -42,7 +46,9 @@ final class Sets {
     /** The staged members, set by set, but for the sets that their sender has given up. */
     Stream<List<Word>> uncommitted() {
         return waiting.values().stream()
-                .filter(members -> !members.isEmpty() && members.stream().noneMatch(Word::hasFailed));
+                .filter(members -> !members.isEmpty()
+                        && staged.containsKey(members.getFirst().slot)
+                        && members.stream().noneMatch(Word::hasFailed));
     }
 
     Collection<Word> commits() {
@@ -69,6 +75,44 @@ final class Sets {
         return commit == null ? List.of() : release(name, commit, known);
     }
 
+    /** Whether some commit's set is not whole. */
+    boolean lacksMembers() {
+        return !unfulfilled.isEmpty();
+    }
+
+    /** Those that are no longer staged, though their set may not be whole. */
+    List<Word> knownMembersOf(Digest commit) {
+        return parts.getOrDefault(commit, membersOf(commit));
+    }
+
+    /** Returns the members of committed sets below a book that counts. None can be taken for a bid, so they need not be whole. */
+    List<Word> releaseBelow(Word book) {
+        List<Word> released = staged.values().stream()
+                .filter(member -> member.precedence.revision() < book.precedence.revision()
+                        && member.entry.key(0).equals(book.entry.key(0))
+                        && unfulfilled.containsKey(new Name(member)))
+                .toList();
+        for (Word member : released) {
+            staged.remove(member.slot);
+            member.countWith(Objects.requireNonNull(unfulfilled.get(new Name(member))));
+            parts.computeIfAbsent(member.witness().slot, _ -> new ArrayList<>()).add(member);
+        }
+        return released;
+    }
+
+    /** Keeps only the commits of the sets below this revision. */
+    void forgetBelow(long revision) {
+        waiting.keySet().removeIf(name -> name.revision() < revision);
+        staged.values().removeIf(member -> member.precedence.revision() < revision);
+        for (Word commit : commits.values()) {
+            if (commit.precedence.revision() < revision) {
+                unfulfilled.put(new Name(commit), commit);
+                membersByCommit.remove(commit.slot);
+                parts.remove(commit.slot);
+            }
+        }
+    }
+
     void remove(Word member) {
         if (staged.remove(member.slot) != null) {
             waiting.remove(new Name(member));
@@ -92,6 +136,7 @@ final class Sets {
             waiting.remove(name);
             unfulfilled.remove(name);
             membersByCommit.put(commit.slot, members);
+            parts.remove(commit.slot);
             for (Word member : members) {
                 staged.remove(member.slot);
                 member.countWith(commit);

@@ -63,8 +63,8 @@ final class Shortcut {
         return said.has(hash(wish.lot(), wish.ask()));
     }
 
-    /** Call it once the book with this revision has its receipt, and the cache has been flushed. */
-    void write(long revision, SlotPrefixes slots, List<Fact.Tie> ties) {
+    /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
+    boolean write(long revision, SlotPrefixes slots, List<Fact.Tie> ties) {
         LongStream.Builder hashes = LongStream.builder();
         List<Fact> kept = new ArrayList<>();
         for (Fact fact : recent) {
@@ -77,7 +77,7 @@ final class Shortcut {
             }
         }
         if (recent.size() - kept.size() < WORTH_IT) {
-            return;
+            return false;
         }
         recent = kept;
         said = said.plus(hashes.build());
@@ -87,6 +87,7 @@ final class Shortcut {
         } catch (UncheckedIOException _) {
             // The next process only takes longer.
         }
+        return true;
     }
 
     private static boolean isSwept(Entries entry, long revision) {

@@ -2,8 +2,13 @@ package gavel.client.trader;
 
 import gavel.client.FoundEntries;
 import gavel.protocol.api.Limits;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lets a folder that is far behind leave the rows of swept books unread. The folder chooses where to begin, and trusts that choice
@@ -15,21 +20,32 @@ final class Skipping {
     static final int FEW = Limits.OWN_ENTRIES;
 
     private final Words words;
-    private boolean isAllowed = true;
+    private final Set<String> askedLots = new HashSet<>();
+    private Set<String> readLots = Set.of();
     private long below;
 
     Skipping(Words words) {
         this.words = words;
     }
 
-    /** Not while a new bid waits to be compared with all that came before it. */
-    boolean isAllowed() {
-        return isAllowed && words.untimed().stream().noneMatch(word -> word.reaches(Origin.Reach.NOTHING));
+    /** The lots that are read whole, since a new bid there must be compared with all that came before it. */
+    Set<String> wholeLots() {
+        return Stream.concat(
+                        askedLots.stream(),
+                        words.untimed().stream()
+                                .filter(word -> word.reaches(Origin.Reach.NOTHING))
+                                .map(word -> word.id.lot()))
+                .collect(Collectors.toSet());
     }
 
-    /** From now on this process reads everything. */
-    void forbid() {
-        isAllowed = false;
+    /** From now on this process reads all that was said on these lots. */
+    void readWhole(Collection<String> lots) {
+        askedLots.addAll(lots);
+    }
+
+    /** Whether the folder may lack rows of a lot that is to be read whole. */
+    boolean mayLackRows() {
+        return words.sets().lacksMembers() && !readLots.containsAll(wholeLots());
     }
 
     /** The revision below which the last read left out the members of sets, or 0. */
@@ -38,13 +54,19 @@ final class Skipping {
     }
 
     /** The same revision if the read that began there has shown all that stands. Otherwise the lower one to try next. */
-    long afterReading(long since, FoundEntries found) {
+    long afterReading(long since, Set<String> wholeLots, FoundEntries found, boolean isCancelled) {
         List<Word> books = words.sets().commits().stream()
                 .filter(commit -> commit.sweeps()
                         && found.taken().equals(Optional.of(commit.entry.key(0)))
-                        && revision(commit) <= words.leastSeen())
+                        && revision(commit) <= words.leastSeen(revision(commit)))
                 .toList();
-        if (since == 0 || books.stream().anyMatch(book -> revision(book) >= since && counts(book))) {
+        List<Word> whole = books.stream()
+                .filter(book -> revision(book) >= since
+                        && !words.sets().membersOf(book.slot).isEmpty())
+                .toList();
+        // A cancelled listing gives no receipts, and other machines may not see its last commit.
+        if (since == 0 || whole.stream().anyMatch(Word::isProven) || (isCancelled && whole.size() > 1)) {
+            readLots = wholeLots;
             below = since;
             return since;
         }
@@ -58,10 +80,6 @@ final class Skipping {
                 .mapToLong(commit -> commit.entry.commit(0).count())
                 .sum();
         return members > words.slots().size() + FEW ? lower : 0;
-    }
-
-    private boolean counts(Word commit) {
-        return commit.isProven() && !words.sets().membersOf(commit.slot).isEmpty();
     }
 
     private static long revision(Word word) {

@@ -125,23 +125,15 @@ final class Stores {
             }
         }
 
-        /** From now on reads bring the rows of swept books too. */
-        void skipNothing() {
-            var _ = look(() -> {
-                words.skipping().forbid();
-                return words;
-            });
-        }
-
         /** Whether only a {@link #recall} can tell that the bid is no repeat. Only inside a look. */
         boolean mayHaveLeftOut(Wish wish) {
             return words().lacksPast() && shortcut.mayHaveLeftOut(wish);
         }
 
-        /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. */
-        void cutShortAt(long revision, List<Fact.Tie> ties) {
+        /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. Returns whether that was worth it. */
+        boolean cutShortAt(long revision, List<Fact.Tie> ties) {
             words().keepTies(revision, ties);
-            shortcut.write(revision, words.slots(), ties);
+            return shortcut.write(revision, words.slots(), ties);
         }
 
         /**

@@ -11,6 +11,7 @@ import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +36,15 @@ final class Survey {
      *
      * @param shortfall present unless a quorum has shown everything
      * @param unseen what validators say is held, if an unsettled auction cannot be read with the folder's keys
+     * @param hidesExposure whether such an auction has a credit limit, so that validators cannot tell
      */
-    record Reading(Optional<ClusterException> shortfall, Money unseen) {
+    record Reading(Optional<ClusterException> shortfall, Money unseen, boolean hidesExposure) {
+        Reading(Optional<ClusterException> shortfall) {
+            this(shortfall, Money.ZERO, false);
+        }
+
         static Reading failed(String why) {
-            return new Reading(Optional.of(new ClusterException(false, why)), Money.ZERO);
+            return new Reading(Optional.of(new ClusterException(false, why)));
         }
 
         /** As for a revoked key, a suspended account or an archived auction, where asking again cannot help. */
@@ -56,6 +63,7 @@ final class Survey {
     private boolean busy;
     private volatile Reading last = Reading.failed("the cluster has not been asked yet");
     private volatile boolean everWhole;
+    private final AtomicInteger largestPage = new AtomicInteger();
 
     Survey(Trader trader, Digest auction) {
         this.trader = trader;
@@ -69,6 +77,11 @@ final class Survey {
     /** Whether this process has ever read a quorum. */
     boolean wasEverWhole() {
         return everWhole;
+    }
+
+    /** The most entries that one answer has had, of the reads under way. */
+    int largestPage() {
+        return largestPage.get();
     }
 
     synchronized CompletableFuture<Reading> start() {
@@ -122,6 +135,9 @@ final class Survey {
         Optional<CompletableFuture<Reading>> taken = Optional.ofNullable(next);
         next = null;
         busy = taken.isPresent();
+        if (!busy) {
+            largestPage.set(0);
+        }
         return taken;
     }
 
@@ -131,12 +147,10 @@ final class Survey {
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
         try {
             Reading reading = read(reads, doubt);
-            return doubt.isRaised() && reading.shortfall().isEmpty()
-                    ? new Reading(doubt.failure(), Money.ZERO)
-                    : reading;
+            return doubt.isRaised() && reading.shortfall().isEmpty() ? new Reading(doubt.failure()) : reading;
         } catch (ClusterException e) {
             reads.values().forEach(Futures::join);
-            return new Reading(Optional.of(e), Money.ZERO);
+            return new Reading(Optional.of(e));
         }
     }
 
@@ -153,19 +167,26 @@ final class Survey {
             // Its entries may need no reading, and a change that is kept for its next listing still needs the time.
             var _ = Futures.await(trader.client.clock().readNs().exceptionally(_ -> 0L));
         }
-        boolean unseen = false;
+        List<AuctionInfo> unseen = new ArrayList<>();
         for (AuctionInfo listing : startDue(reads)) {
             Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
             // An earlier listing may be archived, and another auction may take a key that the folder lacks.
             boolean own = listing.id().equals(auction);
             shortfall = shortfall.or(() -> failure.filter(it -> own || !it.isRefusal()));
-            unseen |= !own
+            if (!own
                     && !listing.hasEnded()
-                    && (failure.isPresent() || trader.auction(listing.id()).isOld());
+                    && (failure.isPresent() || trader.auction(listing.id()).isOld())) {
+                unseen.add(listing);
+            }
         }
-        boolean counted = unseen && shortfall.isEmpty();
+        boolean counted = !unseen.isEmpty() && shortfall.isEmpty();
         return new Reading(
-                shortfall, counted ? trader.countedAccount(doubt).balance().held() : Money.ZERO);
+                shortfall,
+                counted ? trader.countedAccount(doubt).balance().held() : Money.ZERO,
+                counted
+                        && unseen.stream()
+                                .anyMatch(listing ->
+                                        new ListingRead(trader, listing).terms().hasLimit()));
     }
 
     private Optional<ClusterException> accountRefusal(Doubt doubt) {
@@ -210,7 +231,10 @@ final class Survey {
         due.forEach(listing -> reads.computeIfAbsent(
                 listing,
                 _ -> CompletableFuture.supplyAsync(
-                        () -> new ListingRead(trader, listing).read(Progress.NONE), Thread::startVirtualThread)));
+                        () -> new ListingRead(
+                                        trader, listing, entries -> largestPage.accumulateAndGet(entries, Math::max))
+                                .read(Progress.NONE),
+                        Thread::startVirtualThread)));
         return due;
     }
 

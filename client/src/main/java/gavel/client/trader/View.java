@@ -213,12 +213,40 @@ final class View {
 
     /** Says so if a book without a commit would change any of these lots. No folder can tell whether its commit is on its way. */
     Optional<String> uncommitted(Predicate<String> lots) {
-        return staged().keySet().stream()
-                .filter(lots)
+        return lotsAwaitingACommit(_ -> true, lots)
                 .findFirst()
                 .map(
                         lot -> "a book with a change on " + lot
                                 + " was sent, and is not known to be committed. It does not stand, but may yet if its sender was left unconfirmed: set a book to settle that");
+    }
+
+    /** Those of the lots that such a set would change, by its members or by its sweep, if its commit arrived. */
+    Stream<String> lotsAwaitingACommit(Predicate<Word> isOfSuchASet, Predicate<String> lots) {
+        long swept = present().lines().books().stream()
+                .filter(book -> book.isProven() && !isVoid(book))
+                .mapToLong(book -> book.precedence.revision())
+                .max()
+                .orElse(0);
+        Stream<String> bySweep = present()
+                .sets()
+                .uncommitted()
+                .map(List::getFirst)
+                .filter(member -> isOpen()
+                        && isOfSuchASet.test(member)
+                        && !isVoid(member)
+                        && member.precedence.revision() > swept)
+                .max(order())
+                .stream()
+                .flatMap(member -> lots().filter(lots)
+                        .filter(lot -> on(lot).stream()
+                                .flatMap(line -> line.possibleBid().stream())
+                                .anyMatch(bid -> LotHistory.sweeps(member.precedence.date(), bid.precedence.date()))));
+        return Stream.concat(
+                staged().entrySet().stream()
+                        .filter(lot -> lots.test(lot.getKey())
+                                && lot.getValue().values().stream().anyMatch(isOfSuchASet))
+                        .map(Map.Entry::getKey),
+                bySweep);
     }
 
     /** The latest sweep over the lot, which a new word must be above even on a line of its own. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that is known of one account in one listing. It is a sum of facts, in any order and however often each comes. */
@@ -41,8 +42,7 @@ final class Words {
     private final Digest auction;
     private final int shard;
     private final Map<Digest, Word> bySlot = new LinkedHashMap<>();
-    private final LineIndex lines =
-            new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
+    private LineIndex lines = newIndex();
     private final Map<String, Set<String>> lotsByReference = new HashMap<>();
     private final FalseLinks falseLinks = new FalseLinks();
     private final Sets sets = new Sets();
@@ -69,7 +69,8 @@ final class Words {
 
     private final Map<Digest, Rank> ties = new HashMap<>();
     private boolean lacksPast;
-    private long leastSeen = Long.MAX_VALUE;
+    private final Set<Word> conditionals = new HashSet<>();
+    private boolean hasPlainBid;
 
     private final Holdings holdings = new Holdings(this);
     private final Skipping skipping = new Skipping(this);
@@ -129,7 +130,9 @@ final class Words {
     }
 
     int count() {
-        return bySlot.size() + sets.staged().size() + sets.commits().size();
+        return lacksPast
+                ? slots().size()
+                : bySlot.size() + sets.staged().size() + sets.commits().size();
     }
 
     FalseLinks falseLinks() {
@@ -176,9 +179,41 @@ final class Words {
         return skipping;
     }
 
-    /** The lowest revision that may bear on a later entry, whatever has swept it. */
-    long leastSeen() {
-        return leastSeen;
+    /** The lowest revision that may bear on what stands, though a book with this one has swept it. */
+    long leastSeen(long book) {
+        // No sweep ends a plain bid, so an earlier book may have its withdrawal.
+        return hasPlainBid
+                ? 0
+                : conditionals.stream()
+                        .filter(change -> change.precedence.revision() >= book
+                                && !change.wasRefusedForItself()
+                                && !isEnded(change))
+                        .mapToLong(change -> ((Scope.Conditional) change.scope()).seen())
+                        .min()
+                        .orElse(Long.MAX_VALUE);
+    }
+
+    /** Leaves it as a new process finds it, once a {@link Shortcut} has been written. */
+    void forgetPast() {
+        if (needsPast() || !hasOneKey()) {
+            return;
+        }
+        var _ = slots();
+        Predicate<Word> isSwept = word -> word.isInSet() && word.precedence.revision() < horizon;
+        Stream.of(bySlot.values(), unproven, lackedKey).forEach(words -> words.removeIf(isSwept));
+        sets.forgetBelow(horizon);
+        LineIndex all = lines;
+        lines = newIndex();
+        lines.setHasMarks(all.hasMarks());
+        Stream.concat(bySlot.values().stream(), all.books().stream().filter(isSwept.negate()))
+                .forEach(lines::add);
+        holdings.touchAll();
+        lacksPast = true;
+    }
+
+    /** Whether a book sweeps all that came before it, since no key has been changed or put out. */
+    boolean hasOneKey() {
+        return voided.isEmpty() && keys.size() <= 1;
     }
 
     void recalled() {
@@ -194,7 +229,7 @@ final class Words {
         horizon = revision;
         ties.clear();
         ofMembers.forEach(tie -> ties.put(tie.slot(), tie.rank()));
-        reachDownTo(leastSeen);
+        reachDownTo(leastSeen(revision));
     }
 
     /** Present if the word is a member of the book at the horizon, or of the first that was read, and so stands for all below it. */
@@ -308,6 +343,9 @@ final class Words {
                 lastRead =
                         lastRead.filter(last -> last.timeNs() > read.timeNs()).or(() -> Optional.of(read));
                 readTimes.add(read.time());
+                lines.books().stream()
+                        .max(Comparator.comparing(Word::isProven).thenComparing(book -> book.precedence))
+                        .ifPresent(book -> sets.releaseBelow(book).forEach(this::index));
                 old |= !read.hasLines();
                 unshown = read.unshown();
                 if (voided.addAll(read.voided())) {
@@ -366,6 +404,7 @@ final class Words {
         sets.remove(word);
         bySlot.remove(word.slot);
         untimed.remove(word);
+        conditionals.remove(word);
         unproven.remove(word);
         lines.remove(word);
         touch(word);
@@ -410,6 +449,23 @@ final class Words {
         holdings.touch(word);
     }
 
+    private static LineIndex newIndex() {
+        return new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
+    }
+
+    /** Whether a later word is sure to have put it out, so that it no longer matters if it lapsed. */
+    private boolean isEnded(Word change) {
+        boolean byMark = lines.hasMarks() && change.sealedMark != Entries.NO_MARK;
+        return lines.words(change.id.lot())
+                .filter(word -> word.isProven()
+                        && !conditionals.contains(word)
+                        && word.precedence.revision() > change.precedence.revision())
+                .anyMatch(word -> word.sweeps()
+                        || (byMark
+                                ? word.sealedMark == change.sealedMark
+                                : word.id.equals(change.id) && word.scope().equals(Scope.LINE)));
+    }
+
     private void reachDownTo(long revision) {
         if (revision < horizon) {
             horizon = 0;
@@ -418,12 +474,11 @@ final class Words {
 
     private void index(Word word) {
         if (word.scope() instanceof Scope.Conditional(long seen, boolean _)) {
-            leastSeen = Math.min(leastSeen, seen);
-        } else if (word.precedence.revision() == 0) {
-            // No sweep ends a plain bid, so an earlier book may have its withdrawal.
-            leastSeen = 0;
+            conditionals.add(word);
+            reachDownTo(seen);
         }
-        reachDownTo(Math.min(leastSeen, word.precedence.revision() - 1));
+        hasPlainBid |= word.precedence.revision() == 0;
+        reachDownTo(word.precedence.revision() - 1);
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
         lines.add(word);
@@ -436,7 +491,7 @@ final class Words {
     /** What is learnt of a commit holds for its members. */
     private void learn(Digest slot, Consumer<Word> news) {
         sets.in(slot).ifPresent(news.andThen(this::touch));
-        in(slot).map(List::of).orElseGet(() -> sets.membersOf(slot)).forEach(word -> {
+        in(slot).map(List::of).orElseGet(() -> sets.knownMembersOf(slot)).forEach(word -> {
             news.accept(word);
             touch(word);
             if (word.isProven()) {

@@ -5,6 +5,7 @@ import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
@@ -39,7 +40,7 @@ final class EntryIndex {
     private static final int BATCH_AND_INDEX = 1;
     private static final int PREVIOUS = 2;
 
-    /** Of a set's member. Any other entry is above every revision. */
+    /** Of a set's member, with the class of its lot as the remainder. Any other entry is above every revision. */
     private static final int REVISION = 3;
 
     /** A key's only column. */
@@ -107,14 +108,14 @@ final class EntryIndex {
             return news.length;
         }
 
-        /** Without the members of sets below this revision. */
-        Places since(long revision) {
-            if (revision == 0) {
+        Places without(Omission omission) {
+            if (omission.since() == 0) {
                 return this;
             }
             Places later = new Places();
             later.rows = Arrays.stream(rows, 0, count)
-                    .filter(row -> words.get(row, REVISION) >= revision)
+                    .filter(row -> !omission.leavesOut(words.get(row, REVISION) / Omission.LOT_CLASSES, (int)
+                            (words.get(row, REVISION) % Omission.LOT_CLASSES)))
                     .toArray();
             later.count = later.rows.length;
             return later;
@@ -224,7 +225,13 @@ final class EntryIndex {
                 words.set(size, PREFIX, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
                 words.set(size, BATCH_AND_INDEX, (long) batches.size() << Integer.SIZE | i);
                 words.set(size, PREVIOUS, keyNumbers.get(key, LATEST));
-                words.set(size, REVISION, entries.isMember(i) ? entries.revision(i) : Long.MAX_VALUE);
+                words.set(
+                        size,
+                        REVISION,
+                        entries.isMember(i)
+                                ? entries.revision(i) * Omission.LOT_CLASSES
+                                        + Math.floorMod(entries.lot(i), Omission.LOT_CLASSES)
+                                : Long.MAX_VALUE);
                 keyNumbers.set(key, LATEST, ++size);
             }
             space.count(SOURCE_BYTES);
@@ -238,9 +245,9 @@ final class EntryIndex {
     }
 
     /** The sums of the prefixes under these keys. */
-    byte[] sums(List<VerifyingKey> keys, long since, long salt) {
+    byte[] sums(List<VerifyingKey> keys, Omission omission, long salt) {
         return placesOf(keys)
-                .map(places -> places.since(since).prefixes())
+                .map(places -> places.without(omission).prefixes())
                 .reduce(SlotPrefixes::plus)
                 .orElse(SlotPrefixes.NONE)
                 .sums(salt);
@@ -251,12 +258,12 @@ final class EntryIndex {
      *
      * @param start from 0 to 1. Validators start at different places, so that a client gets different pages from each
      */
-    Page page(List<VerifyingKey> keys, long since, EntryQuestion.Body question, double start) {
+    Page page(List<VerifyingKey> keys, Omission omission, EntryQuestion.Body question, double start) {
         BitSet groups = BitSet.valueOf(question.groups());
         SlotPrefixes known = SlotPrefixes.decode(question.known());
         return read(
                 placesOf(keys)
-                        .map(places -> places.since(since))
+                        .map(places -> places.without(omission))
                         .flatMap(places -> places.of(places.prefixes().within(groups, known), start)
                                 .mapToObj(place -> new Place(places, place)))
                         .limit(Limits.OWN_ENTRIES + 1)

@@ -10,6 +10,7 @@ import gavel.node.net.FairQueue;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Omission;
 import gavel.protocol.api.Replies;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
@@ -43,7 +44,7 @@ final class OwnEntryRoute {
     private static final int WAITING_BYTES = 16 << 20;
 
     /** A question that has been checked, and how many batches its auction's index then had. */
-    private record Asked(Digest auction, EntryQuestion question, long since, int bytes, int indexed) {}
+    private record Asked(Digest auction, EntryQuestion question, Omission omission, int bytes, int indexed) {}
 
     /** What the ledger says of the asker and the auction. */
     private record Granted(Asked asked, String account, AuctionKeys keys, boolean hasLines) {}
@@ -91,21 +92,23 @@ final class OwnEntryRoute {
         long since = request.text("since")
                 .map(text -> Request.parse("since", () -> new Revision(Long.parseLong(text)).value()))
                 .orElse(0L);
+        BitSet lots = Request.parse(
+                "lots", () -> Omission.parseLots(request.text("lots").orElse("")));
         bodies.read(
                 request,
                 body -> liveThread.run(request, body.length + OVERHEAD_BYTES, () -> {
-                    Asked asked = check(auction, since, body);
+                    Asked asked = check(auction, new Omission(since, lots), body);
                     request.on(core, asked.bytes(), () -> consider(request, asked));
                 }));
     }
 
-    private Asked check(Digest auction, long since, byte[] body) {
+    private Asked check(Digest auction, Omission omission, byte[] body) {
         EntryQuestion question = Request.parse("the question", () -> Wire.decode(EntryQuestion.class, body));
         if (question.body().validator() != self.validator() || !askers.isSigned(auction, question)) {
             throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator and auction");
         }
         EntryIndex index = live.get(auction);
-        return new Asked(auction, question, since, body.length + OVERHEAD_BYTES, index == null ? 0 : index.added());
+        return new Asked(auction, question, omission, body.length + OVERHEAD_BYTES, index == null ? 0 : index.added());
     }
 
     /** On the core's thread. This process may be a block behind an order that the asker has seen confirmed. */
@@ -214,14 +217,14 @@ final class OwnEntryRoute {
         EntryQuestion.Body question = granted.asked().question().body();
         index.trim(granted.keys().voided());
         List<VerifyingKey> keys = granted.keys().all();
-        long since = granted.asked().since();
+        Omission omission = granted.asked().omission();
         byte[] sums =
-                BitSet.valueOf(question.groups()).isEmpty() ? index.sums(keys, since, question.salt()) : new byte[0];
+                BitSet.valueOf(question.groups()).isEmpty() ? index.sums(keys, omission, question.salt()) : new byte[0];
         EntryIndex.Page page = sums.length > 0
                 ? new EntryIndex.Page(Entries.NONE, false)
                 : index.page(
                         keys,
-                        since,
+                        omission,
                         question,
                         (self.validator() - 1.0) / self.cluster().size());
         return new Replies.OwnEntries(

@@ -179,6 +179,10 @@ paths:
           in: query
           description: A revision. The entries and the sums leave out the members of sets that have a lower one.
           schema: {type: integer, format: int64, minimum: 65536, maximum: 1099511627775}
+        - name: lots
+          in: query
+          description: Bytes in hex, lowest bit first. Bit i exempts from `since` the lots whose positions are i modulo 1,024.
+          schema: {type: string}
         - $ref: "#/components/parameters/edition"
       requestBody:
         required: true

@@ -7,6 +7,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
+import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -59,7 +60,7 @@ class EndedIndexesTest {
             EndedIndexes tooSmall = new EndedIndexes(store, 0, 1, () -> 0);
             EntryIndex only = tooSmall.of(days.getFirst(), false, 0);
             assertThat(tooSmall.of(days.getFirst(), false, 0)).isSameAs(only);
-            assertThat(only.sums(List.of(entries.key(7)), 0, 1))
+            assertThat(only.sums(List.of(entries.key(7)), Omission.NONE, 1))
                     .isEqualTo(SlotPrefixes.of(List.of(entries.slot(days.getFirst(), 0, 7)))
                             .sums(1));
         }

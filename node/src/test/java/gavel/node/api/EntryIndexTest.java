@@ -11,6 +11,7 @@ import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -78,12 +79,12 @@ class EntryIndexTest {
             index.add(new Held(batch, batch.id()));
 
             SlotPrefixes known = new SlotPrefixes(LongStream.of(SlotPrefixes.prefix(real.slot(AUCTION, 0, 0))));
-            assertThat(index.sums(KEYS, 0, SALT)).isNotEqualTo(known.sums(SALT));
+            assertThat(index.sums(KEYS, Omission.NONE, SALT)).isNotEqualTo(known.sums(SALT));
             assertThat(firstPage(index, false).entries())
                     .as("the first and the last share a slot")
                     .isEqualTo(all);
             assertThat(firstPage(index, true).entries()).isEqualTo(real);
-            assertThat(index.sums(KEYS, 0, SALT)).isEqualTo(known.sums(SALT));
+            assertThat(index.sums(KEYS, Omission.NONE, SALT)).isEqualTo(known.sums(SALT));
         }
     }
 
@@ -91,6 +92,9 @@ class EntryIndexTest {
         BitSet groups = new BitSet();
         groups.set(0, SlotPrefixes.GROUPS);
         return index.page(
-                KEYS, 0, new EntryQuestion.Body(1, false, checked, SALT, groups.toByteArray(), new byte[0]), 0);
+                KEYS,
+                Omission.NONE,
+                new EntryQuestion.Body(1, false, checked, SALT, groups.toByteArray(), new byte[0]),
+                0);
     }
 }

@@ -82,9 +82,8 @@ public final class Urls {
         return auction(auction) + "/account-entries";
     }
 
-    /** Without the members of sets below this revision, unless it is 0. */
-    public static String ownEntries(Digest auction, long since) {
-        return ownEntries(auction) + (since == 0 ? "" : "?since=" + since);
+    public static String ownEntries(Digest auction, Omission omission) {
+        return ownEntries(auction) + omission.query();
     }
 
     public static String receipts(Digest auction) {
