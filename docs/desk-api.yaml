@@ -137,7 +137,7 @@ components:
     kind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
     ticket: {name: ticket, in: path, required: true, schema: {type: string}}
     name: {name: name, in: query, description: What error messages call the file., schema: {type: string}}
-    earlier: {name: earlier, in: query, description: Whether to list the amounts that the bids had before. `recent` may leave out large earlier books., schema: {enum: [true, false, recent], default: true}}
+    earlier: {name: earlier, in: query, description: Whether to list the amounts that the bids had before. `recent` may leave out large earlier books., schema: {type: string, enum: ["true", "false", recent], default: "true"}}
     stored: {name: stored, in: query, description: Answer from the account's folder alone., schema: {type: boolean}}
   responses:
     UnderWay: {description: There is no answer yet., content: {application/json: {schema: {$ref: "#/components/schemas/Ticket"}}}}

@@ -59,7 +59,7 @@ The first row is inside the command because a command without a read waits 30 s 
 
 Sealing cannot wait, so an instruction there begins with the `client.lines` or `client.clock` that the manual asks for, and ends when `client.place` returns. Its date is that reading plus the stopwatch.
 Within 9 s of the reading a slew can move it by a second at most. After that `place` first takes a new reading, and sends nothing if the two disagree by more. So here too a command counts as lasting a second.
-The check lives in the process that sealed the entry. One that is saved before it is ever placed, and placed by another process, is not checked.
+The entry carries what the check needs, by the stopwatch that a machine's processes share. On another machine, or after a restart, the check fails and nothing is sent.
 
 ## Commands that overlap
 

@@ -11,3 +11,5 @@
 **Cost.** Such a word stays unconfirmed until it is given again. In TypeScript, an entry that is sealed over 9 s after the last reading waits for one round of questions.
 
 **Test.** `OrderTest.aClockThatGainedBeforeAStoredWordLiftsItOverNoLaterOne`, and `web/test/lines.test.ts`.
+
+At first only the process that sealed an entry checked it. The entry now has the field `unchecked`, so any process on that machine does.

@@ -13,3 +13,5 @@ Another machine's unfinished book stays a note, which Python now gives too: a do
 
 **Test.** `RunningProgramTest.itsListIsInDoubtWhileABookOfItsOwnMayYetCount`. In the history of a commit that only a liar shows, the sender's own list may now exit with 3.
 It does so unless the liar is among the first to answer, and then it shows the book's rows as unconfirmed. That step takes either code, and still forbids "withdrawn".
+
+**Later,** the oracle found a list with no doubt while a held book's sweep could still end a bid. Its members had all been overridden, and only they were looked at. `FalseAnswersTest.aListDoubtsABidThatOnlyAHeldBooksSweepWouldEnd` shows it.

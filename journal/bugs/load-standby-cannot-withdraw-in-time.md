@@ -13,9 +13,18 @@ Letting each validator choose the latest book would save a round trip. But its i
 
 **Cost.** Validators keep 8 more bytes for each indexed entry. A read of many unknown entries takes two more rounds. A folder that skipped cannot tell how early an unchanged row ranks in a tie, and its list says so.
 
-**Not fixed.** These still read the past: `bid place` and `bid send`, which must not bring back an earlier book's row, and any read of a settled or cancelled listing. No book is skipped that is later than a plain bid, or than the bid that a conditional change names.
-Entries outside sets are never skipped.
+**The second round.** An independent model tester of the trader found two more ways, and two were known.
 
-**Tests.** `StandbyTest`, in which `itSendsABidWithoutReadingTheSweptBook` is expected to fail.
+| what still read or waited | fix |
+| --- | --- |
+| A folder that had read once gave its read 3 s, failed by what it knew, and lost the read with its process. | Such a command waits for its read unless no quorum even gives the time. |
+| It sent a conditional change after 1 s, and every folder then read all the books since that change's bid. | A command whose read brings whole books waits for it, until 10 s before the close. A condition stops mattering once a later word or book has ended it. |
+| `bid place` read every book, to know a repeat. | The question names the request's lots, whose rows are not left out. Rows below a whole later book need not make up their own. |
+| Any command after a postponement read the cancelled listing whole, from validators or from its own disk. | It skips there too. A cancelled listing gives no receipts, so it reads two whole books, in case another machine does not see the last. |
+
+**Not fixed.** A repeat can only be told by the past of its lot, so a file on every lot still reads all. So does a new folder after the settlement. A folder that holds the earlier books reads them from its disk for `bid list`,
+for a name that finds nothing, and for a row that one of them had. No book is skipped that is later than a plain bid, or than the bid of a conditional change that may still stand. Entries outside sets are never skipped.
+
+**Tests.** `StandbyTest` and `WarmStandbyTest`.
 
 On four busy cores the tester's script needed a later close to set its 40 books. The withdrawal then took 6 s.

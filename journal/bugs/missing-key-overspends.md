@@ -1,10 +1,11 @@
-# A machine that lacks the new key overspends without a word
+# A machine that lacked one key overspent untold
 
-Found by an independent model tester of the clients. It is not fixed.
+**Found by** an independent model tester of the trader's commands.
 
-**How it shows.** After a planned change of key, today's auction takes the old key and tomorrow's the new. Both have a credit limit, and the account has 1,000. One machine sets a book of 900 for tomorrow.
-Another, which has only the old key, shows 1,000 as free and sets 900 for today. Every command exits with 0, and tomorrow's bid is `unfunded`.
+**How it showed.** After a planned key change, two auctions with credit limits took different keys. One machine set a book of 900 in one, and a machine with only the other key then did so in the other. The funds were 1,000, both exited with 0, and a bid was unfunded.
 
-**Cause.** Validators refuse the old key's read of tomorrow's entries. `Survey.read` then goes by their `held`, which is 0 under a credit limit, and raises no alert.
+**Cause.** For an auction that it cannot read, a folder took what validators say is held. They cannot see an exposure. That figure was also compared with the known deposits *and* exposures, where it should add to the exposures.
 
-**Test.** `UnreadExposureTest`, which is expected to fail.
+**Fix.** Every command and `account show` say that the exposure is not known, as for a write-only bid, and commands exit with 1. Unseen deposits now add to known exposures, and such a bid is refused.
+
+**Test.** `MissingKeyTest`.

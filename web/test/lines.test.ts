@@ -407,6 +407,20 @@ test("an entry that an old reading has dated goes only once a new one bears the 
   }
 });
 
+test("a saved copy of such an entry is checked by whichever client places it", async (t) => {
+  const machine = machineAt(t, 0);
+  const started = t.mock.method(Delivery.prototype, "start", () => undefined);
+  for (const gainedMs of [4_000, 0]) {
+    Object.assign(machine, { wallMs: 0, stopwatchMs: 0 });
+    const sealer = sealerWith(await playing(() => ({ timeMs: NOW_MS })).clock());
+    Object.assign(machine, { wallMs: 50_000 + gainedMs, stopwatchMs: 50_000 + gainedMs });
+    const saved = structuredClone(sealer.bid(DRAFT));
+    const sent = new Promise((resolve) => started.mock.mockImplementation(() => void resolve("sent")));
+    const fate = await Promise.race([playing(() => ({ timeMs: NOW_MS + 50_000 })).place(saved), sent]);
+    assert.deepEqual(fate, gainedMs ? { type: "unknown", objection: "misdated" } : "sent");
+  }
+});
+
 test("one holder in a quorum is enough, a liar adds nothing, and no receipt means that nothing is said to stand", async () => {
   const held = [190n, 50n].map((amountCents, at) => sealerAt(NOW_MS + at).bid({ ...DRAFT, amountCents }));
   const liar = sealerAt(NOW_MS + 9, "11".repeat(32));

@@ -218,15 +218,19 @@ export class Client {
    * An entry that was dated by an old reading of the time first waits for a new one.
    */
   async place(entry: Entry): Promise<Fate> {
-    const isWellDated = dateChecks.get(entry.bytes);
+    const unchecked = entry.unchecked ?? dateChecks.get(entry.bytes);
     try {
-      if (isWellDated && !(await isWellDated())) {
-        return { type: "refused", reason: "misdated" };
+      if (unchecked && !(await this.time.bearsOut(unchecked))) {
+        // A saved copy's original may have been sent.
+        return dateChecks.has(entry.bytes)
+          ? { type: "refused", reason: "misdated" }
+          : { type: "unknown", objection: "misdated" };
       }
     } catch {
       return { type: "unknown", objection: "no_quorum" };
     }
     dateChecks.delete(entry.bytes);
+    Reflect.deleteProperty(entry, "unchecked");
     if (this.queued.size === 0) {
       setTimeout(() => this.flush());
     }

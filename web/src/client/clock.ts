@@ -10,6 +10,19 @@ const ASTRAY_MS = 1_000;
 /** An answer that took longer may have lain unread for long enough to misdate a change. */
 const SLOW_MS = 500;
 
+/** The stopwatch that the machine's processes share, when this one's own began. */
+const STARTED_MS =
+  typeof globalThis.process?.hrtime === "function"
+    ? Number(process.hrtime.bigint()) / 1e6 - performance.now()
+    : performance.timeOrigin;
+
+/** What an old reading made of the validators' time, at one moment of the machine's stopwatch. */
+export interface Unchecked {
+  machineMs: number;
+  leastMs: number;
+  mostMs: number;
+}
+
 /** One validator's time, and this machine's stopwatch when it arrived. */
 export interface Sample {
   clockMs: number;
@@ -59,22 +72,24 @@ export class Clock {
     return performance.now() + last.aheadMs;
   }
 
-  /**
-   * A check of the time that `passedMs` gives now, unless its reading is too recent to need one. The check says whether a later
-   * reading bears that time out, and throws if no quorum gives one.
-   */
-  dueCheck(): (() => Promise<boolean>) | undefined {
+  /** How the time that `passedMs` gives now came about, unless its reading is too recent to need a check. */
+  unchecked(): Unchecked | undefined {
     const { last } = this;
     const nowMs = performance.now();
     if (!last || last.aheadMs - last.leastMs + SLEW * (nowMs - last.beganMs) <= ASTRAY_MS) {
       return undefined;
     }
-    return async () => {
-      while (!this.last || this.last.beganMs < nowMs - STEP_MS) {
-        await this.renew();
-      }
-      return Math.max(last.aheadMs - this.last.mostMs, this.last.leastMs - last.mostMs) <= ASTRAY_MS;
-    };
+    return { machineMs: STARTED_MS + nowMs, leastMs: nowMs + last.aheadMs, mostMs: nowMs + last.mostMs };
+  }
+
+  /** Whether a later reading bears that time out. It throws if no quorum gives one. */
+  async bearsOut({ machineMs, leastMs, mostMs }: Unchecked): Promise<boolean> {
+    const thenMs = machineMs - STARTED_MS;
+    const sinceMs = Math.min(thenMs, performance.now()) - STEP_MS;
+    while (!this.last || this.last.beganMs < sinceMs) {
+      await this.renew();
+    }
+    return Math.max(leastMs - thenMs - this.last.mostMs, thenMs + this.last.leastMs - mostMs) <= ASTRAY_MS;
   }
 
   /** The time for polls, where this machine's time will do until there is a reading. */

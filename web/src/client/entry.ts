@@ -1,6 +1,8 @@
 /** The bytes of an entry, as docs/wire-format.md lays them out. */
+
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import type { Unchecked } from "./clock.ts";
 import { check, type Hex, hex, int, long, money } from "./codec.ts";
 import { hash } from "./hash.ts";
 
@@ -41,6 +43,8 @@ export interface Entry {
   shard: number;
   slot: Hex;
   bytes: Uint8Array;
+  /** Present until `place` has checked the date that an old reading gave it. Save it with the rest. */
+  unchecked?: Unchecked;
 }
 
 /** Tells apart one account's bids on one lot: a number from 1, or 32 hex digits. */

@@ -1,7 +1,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import type { Clock } from "./clock.ts";
+import type { Clock, Unchecked } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
 import { check, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
 import type { Entry, Header, Line } from "./entry.ts";
@@ -43,8 +43,8 @@ const LINE_BYTES = 16;
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
 export const untaken = new WeakSet<Entry>();
 
-/** The bytes of entries that were dated by an old reading of the time, with the check that each must pass before it is first sent. */
-export const dateChecks = new WeakMap<Uint8Array, () => Promise<boolean>>();
+/** `Entry.unchecked`, for a program that makes an entry anew from its bytes. */
+export const dateChecks = new WeakMap<Uint8Array, Unchecked>();
 
 /** Whoever can predict it can read a plain or write-only bid. */
 type Random = (size: number) => Uint8Array;
@@ -118,7 +118,7 @@ export class Sealer {
     readonly auction: Hex,
     account: string,
     seed: Uint8Array,
-    private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "dueCheck">>,
+    private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked">>,
   ) {
     this.#seed = seed;
     this.key = bytesToHex(ed25519.getPublicKey(seed));
@@ -419,9 +419,10 @@ export class Sealer {
       bytes: concatBytes(front, proofAndLink, this.signature(signedPart(slot, proofAndLink))),
     };
     untaken.add(entry);
-    const dateCheck = this.clock?.dueCheck?.();
-    if (dateCheck && headerOf(entry).revision > 0) {
-      dateChecks.set(entry.bytes, dateCheck);
+    const unchecked = this.clock?.unchecked?.();
+    if (unchecked && headerOf(entry).revision > 0) {
+      dateChecks.set(entry.bytes, unchecked);
+      Object.assign(entry, { unchecked });
     }
     return entry;
   }

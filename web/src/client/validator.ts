@@ -57,7 +57,7 @@ export type Fate<Why = Reason | "misdated"> =
    * There is no receipt, but the entry may be in the revealed set. An `objection` is why validators turned away every copy
    * that was sent. It can pass, and a copy that was kept is then taken unless the entry is withdrawn.
    */
-  | { type: "unknown"; objection?: Reason };
+  | { type: "unknown"; objection?: Why };
 
 export interface Sending {
   /** A receipt that is no longer wanted is not checked, and reads unknown. */

@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Weather.Fault;
@@ -8,6 +7,7 @@ import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has set a large book, and then one of two rows. A folder that is made from its key then takes over. */
 class StandbyTest {
@@ -96,6 +97,16 @@ class StandbyTest {
                     .as("bytes, of which each row takes over 100")
                     .isLessThan(450_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the lot's swept rows can tell whether a new bid is a repeat",
+            withExceptions = AssertionError.class)
+    void itSendsABidWithoutReadingItsOwnLotsPast() throws IOException {
+        Path standby = player.bareKey(player.home);
+        player.run(standby, "bid place east 70");
+        assertThat(rowsIn(standby)).isLessThan(4_500);
     }
 
     private static int rowsIn(Path machine) {

@@ -59,6 +59,14 @@ record CellFormat(String code, List<Look> looks) {
         return looks.stream().anyMatch(look -> DATE_PART.matcher(look.digits()).find());
     }
 
+    /** Throws unless the cell shows the day just so. Most formats of dates depend on the reader's locale. */
+    String day(String iso) {
+        if (!code.matches("(?i)yyyy\\\\?-mm\\\\?-dd(;@)?") || iso.contains(":")) {
+            throw refusal(iso, "as it is stored", "text, and type it again");
+        }
+        return iso;
+    }
+
     /** Throws unless the cell shows this very amount, in euros and for nothing but {@code taken}. */
     Money amount(String stored, PriceUnit taken) {
         for (Look look : looks) {

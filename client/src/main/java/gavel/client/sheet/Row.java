@@ -58,7 +58,7 @@ public final class Row {
         return text(column, text -> Names.check(column, Texts.visible(text))).orElseThrow(() -> empty(column));
     }
 
-    /** Text that only its writer reads, so a date, an error or a formula does as well as any other. */
+    /** Text that only its writer reads, so an error or a formula does as well as any other. */
     public <T> Optional<T> note(String column, Function<String, T> parse) {
         return parsed(column, cell -> parse.apply(shown(cell)));
     }
@@ -155,7 +155,11 @@ public final class Row {
     }
 
     private static String shown(Grid.Cell cell) {
-        return cell.kind() == Grid.Cell.Kind.NUMBER ? cell.format().name(cell.text()) : Texts.restore(cell.text());
+        return switch (cell.kind()) {
+            case NUMBER -> cell.format().name(cell.text());
+            case DATE -> cell.format().day(cell.text());
+            default -> Texts.restore(cell.text());
+        };
     }
 
     private static String inOnePiece(Grid.Cell cell) {

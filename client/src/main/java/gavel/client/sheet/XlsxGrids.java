@@ -127,7 +127,7 @@ final class XlsxGrids {
             String digits = Math.abs(shown.scale()) < 40 ? shown.toPlainString() : shown.toString();
             CellFormat format = formats.of(Objects.toString(cell.getDataFormatId(), usualFormat));
             return format.isDate()
-                    ? new Grid.Cell(Grid.Cell.Kind.DATE, date(cell, number).orElse(digits))
+                    ? new Grid.Cell(Grid.Cell.Kind.DATE, date(cell, number).orElse(digits), format)
                     : new Grid.Cell(Grid.Cell.Kind.NUMBER, digits, format);
         }
         return switch (cell.getType()) {

@@ -172,7 +172,7 @@ final class Words {
 
     /** Whether those may bear on what stands, or on its rank. */
     boolean needsPast() {
-        return horizon == 0;
+        return horizon == 0 || leastSeen(horizon) < horizon;
     }
 
     Skipping skipping() {
@@ -186,6 +186,7 @@ final class Words {
                 ? 0
                 : conditionals.stream()
                         .filter(change -> change.precedence.revision() >= book
+                                && change.mayLapse()
                                 && !change.wasRefusedForItself()
                                 && !isEnded(change))
                         .mapToLong(change -> ((Scope.Conditional) change.scope()).seen())
@@ -229,7 +230,6 @@ final class Words {
         horizon = revision;
         ties.clear();
         ofMembers.forEach(tie -> ties.put(tie.slot(), tie.rank()));
-        reachDownTo(leastSeen(revision));
     }
 
     /** Present if the word is a member of the book at the horizon, or of the first that was read, and so stands for all below it. */
@@ -473,9 +473,8 @@ final class Words {
     }
 
     private void index(Word word) {
-        if (word.scope() instanceof Scope.Conditional(long seen, boolean _)) {
+        if (word.scope() instanceof Scope.Conditional) {
             conditionals.add(word);
-            reachDownTo(seen);
         }
         hasPlainBid |= word.precedence.revision() == 0;
         reachDownTo(word.precedence.revision() - 1);

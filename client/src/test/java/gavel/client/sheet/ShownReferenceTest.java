@@ -1,11 +1,15 @@
 package gavel.client.sheet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.Wish;
 import java.io.IOException;
+import java.time.LocalDate;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShownReferenceTest {
     @Test
@@ -20,5 +24,31 @@ class ShownReferenceTest {
         assertThat(Wish.FILE.read("bids.xlsx", file).rows())
                 .extracting(Wish::reference)
                 .containsExactly("0042");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dd.mm.yyyy", "d-mmm", "mm-dd-yy"})
+    void aDateThatTheSheetsCsvWouldSpellOtherwiseIsRefused(String format) throws IOException {
+        byte[] file = withDate(format);
+        assertThatThrownBy(() -> Wish.FILE.read("bids.xlsx", file))
+                .hasMessageContaining("column reference")
+                .hasMessageContaining("format it as text");
+    }
+
+    @Test
+    void oneThatIsSpeltAlikeEverywhereIsRead() throws IOException {
+        assertThat(Wish.FILE.read("bids.xlsx", withDate("yyyy-mm-dd")).rows())
+                .extracting(Wish::reference)
+                .containsExactly("2027-03-01");
+    }
+
+    private static byte[] withDate(String format) throws IOException {
+        return Workbooks.workbook(book -> {
+            Worksheet sheet = Workbooks.bids(book, "Bids");
+            sheet.value(2, 0, "north");
+            sheet.value(2, 1, 1900);
+            sheet.value(2, 2, LocalDate.of(2027, 3, 1));
+            sheet.style(2, 2).format(format).set();
+        });
     }
 }
