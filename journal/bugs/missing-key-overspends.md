@@ -8,4 +8,4 @@
 
 **Fix.** Every command and `account show` say that the exposure is not known, as for a write-only bid, and commands exit with 1. Unseen deposits now add to known exposures, and such a bid is refused.
 
-**Test.** `MissingKeyTest`.
+**Test.** `UnreadExposureTest`.

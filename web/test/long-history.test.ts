@@ -28,7 +28,7 @@ before(async () => {
 
 after(() => market.close());
 
-test("the page does not keep loading every earlier book", { todo: "it is expected to fail" }, () => {
+test("the page does not keep loading every earlier book", () => {
   const slotBytes = 64;
   assert.ok(loadedBytes < BOOKS * ROWS * slotBytes, `it loaded ${loadedBytes} bytes`);
 });

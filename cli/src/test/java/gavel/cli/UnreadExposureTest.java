@@ -2,38 +2,40 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.cli.Market.Ran;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** After a planned change, two open auctions take different keys, and one machine has only the old one. */
 class UnreadExposureTest {
-    @Test
-    @ExpectedToFail(
-            value = "an auction that cannot be read counts only with its deposits",
-            withExceptions = AssertionError.class)
-    void aMachineThatLacksTheNewKeyDoesNotOverspendWithoutAWord(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"limit,1,exposure is not known", "deposit,2,100.00 free"})
+    void aMachineThatLacksTheNewKeyDoesNotOverspendWithoutAWord(
+            String collateral, int exit, String told, @TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
-            Path main = venue.enrol("hydro", 1_000);
-            Path other = venue.path("other");
+            Path home = venue.enrol("hydro", 1_000);
+            Path other = folder.resolve("other");
             Path lots = venue.file("lot,reserve\nnorth,1");
-            Path book = venue.file("lot,amount\nnorth,900");
-            venue.ok("account", "create", "hydro", "--dir", other, "--from-key", main.resolve("key-1.json"));
+            Path book = venue.file("lot,amount\nnorth,800");
+            venue.ok("account", "create", "hydro", "--dir", other, "--from-key", home.resolve("key-1.json"));
             venue.ok("exchange", "list", lots, "--name", "day", "--close", "+1h", "--collateral", "limit");
-            String key = Venue.json(venue.ok("account", "new-key", "--account", main, "--json"))
-                    .path("key")
+            String key = Venue.json(venue.ok("account", "new-key", "--json", "--account", home))
+                    .required("key")
                     .asText();
             venue.ok("exchange", "change-key", "hydro", key, "--planned");
-            venue.ok("exchange", "list", lots, "--name", "next", "--close", "+2h", "--collateral", "limit");
-            venue.ok("bid", "set", book, "--account", main, "--auction", "next");
+            Path nextLots = collateral.equals("limit") ? lots : venue.file("lot,reserve,deposit\nnorth,1,900");
+            venue.ok("exchange", "list", nextLots, "--name", "next", "--close", "+2h", "--collateral", collateral);
+            venue.ok("bid", "set", book, "--auction", "next", "--account", home);
 
-            Ran second =
-                    venue.run(Map.of("--account", other, "--auction", "day"), List.of("bid", "set", book.toString()));
+            var second = venue.run(
+                    Map.of(),
+                    List.of("bid", "set", book.toString(), "--auction", "day", "--account", other.toString()));
 
-            assertThat(second.exit()).as("%s", second).isNotZero();
+            assertThat(second.err()).contains(told);
+            assertThat(second.exit()).isEqualTo(exit);
         }
     }
 }

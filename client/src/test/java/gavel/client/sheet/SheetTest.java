@@ -159,14 +159,16 @@ class SheetTest {
     void aReferenceTakesWhateverTheSpreadsheetMadeOfIt() throws IOException {
         byte[] file = workbook(book -> {
             Worksheet sheet = bids(book, "Bids");
-            for (int row = 2; row <= 4; row++) { sheet.value(row, 0, "a"); sheet.value(row, 1, 1); } sheet.value(2, 2, LocalDate.of(2027, 3, 1));
+            for (int row = 2; row <= 4; row++) {
+                sheet.value(row, 0, "a");
+                sheet.value(row, 1, 1);
+            }
+            sheet.value(2, 2, LocalDate.of(2027, 3, 1));
             sheet.style(2, 2).format("yyyy-mm-dd").set();
-sheet.formula(3, 2, "urgent");
-sheet.value(4, 2, 17);
+            sheet.formula(3, 2, "urgent");
+            sheet.value(4, 2, 17);
         });
-        assertThat(read(file))
-                .extracting(Wish::reference)
-                .containsExactly("2027-03-01", "=urgent", "17");
+        assertThat(read(file)).extracting(Wish::reference).containsExactly("2027-03-01", "=urgent", "17");
     }
 
     @Test
