@@ -212,7 +212,7 @@ export function Preview({
           <button
             type="button"
             class="primary"
-            disabled={checking || !isMeant || sent.length === 0 || plan.mistakes.length > 0}
+            disabled={checking || !isMeant || (sent.length === 0 && form.kind !== "book") || plan.mistakes.length > 0}
             onClick={onSend}
           >
             {VERBS[form.kind]} {count(size, "bid")}

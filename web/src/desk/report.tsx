@@ -148,11 +148,11 @@ export function Report({ auction, sent: { form, progress, answer }, statement, o
 /** Why an instruction got no preview, or no outcome. */
 export function Failure({ error }: { error: unknown }) {
   const said = message(error).replace(/^nothing was sent( or stored)?:\s*/, "");
+  const wasSent = said.startsWith("the book was not set");
   return (
     <Answer tone="bad" about={error}>
-      {error instanceof Declined &&
-        (said.startsWith("the book was not set") ? "That book will never count.\n" : "Nothing was sent or stored.\n")}
-      {error instanceof Declined && error.why === "outage"
+      {error instanceof Declined && (wasSent ? "That book will never count.\n" : "Nothing was sent or stored.\n")}
+      {error instanceof Declined && error.why === "outage" && !wasSent
         ? `Too few validators can be reached (${said}). Give it again when they are back.`
         : sentence(said)}
     </Answer>

@@ -81,4 +81,15 @@ class FalseAnswersTest {
                 arrive
                 """);
     }
+
+
+    @Test
+    void norDoesOneThatCopiesAWithdrawalToTheNewListing() {
+        check("""
+                main> place north 20
+                main> withdraw north
+                postpone
+                main> place north 20
+                """);
+    }
 }

@@ -131,15 +131,9 @@ abstract class Placing extends Sending {
             if (outcome.rows().getFirst().verdict() == Verdict.PASSED_OVER) {
                 var _ = tell(outcome.caveats());
                 // Whoever places one bid wants it to stand, and would take exit code 0 to mean that it does.
-                boolean finishedAChange = hadUnfinished
-                        || outcome.rows()
-                                .getFirst()
-                                .step()
-                                .from()
-                                .filter(it -> it.state() == OwnBid.State.UNCONFIRMED)
-                                .isPresent();
+
                 throw new Failure(
-                        finishedAChange ? Exit.FAILED : Exit.BAD_INPUT,
+                        hasSent ? Exit.FAILED : Exit.BAD_INPUT,
                         "nothing was placed: this bid was given before and then " + bid.describe()
                                 + successor(outcome.rows().getFirst())
                                         .map(it -> ", and " + it)

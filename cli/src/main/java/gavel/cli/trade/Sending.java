@@ -44,8 +44,8 @@ abstract class Sending extends TraderAction {
     /** The terms of the auction that the request went to. */
     private @Nullable Listing listing;
 
-    /** Whether the folder had earlier instructions to send, which may have gone with the request. */
-    boolean hadUnfinished;
+    /** Whether any entry went with the request, if only one of an earlier instruction. */
+    boolean hasSent;
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -81,10 +81,13 @@ abstract class Sending extends TraderAction {
         Request request = read == null ? request(trader) : read;
         read = request;
         Bids bids = Futures.join(found);
-        hadUnfinished = bids.hasUnfinished();
+
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
-            outcome = bids.send(request, consent(), bar);
+            outcome = bids.send(request, consent(), (done, total) -> {
+                hasSent = true;
+                bar.sent(done, total);
+            });
         } catch (NothingSent e) {
             throw explained(e);
         } catch (ClusterException e) {

@@ -26,6 +26,7 @@ final class Verdicts {
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
 
+    private static final String CONTESTED = "a later instruction for this bid has no receipt yet, so either may count";
     private static final String UNSEEN =
             "it was given while no quorum answered, and another machine's instruction overrides it";
     private static final String DOUBLED =
@@ -266,6 +267,8 @@ final class Verdicts {
                             "another bid with this name may still stand on %s, in slot %s"
                                     .formatted(bid.id.lot(), bid.slot)))
                     .orElse(new Judged(passesOver ? Verdict.PASSED_OVER : Verdict.DONE, Optional.empty()));
+        } else if (isContested(step, line, word)) {
+            return new Judged(Verdict.UNCONFIRMED, CONTESTED);
         } else if (planned.together()) {
             return whyNotSet(line);
         }
@@ -273,6 +276,17 @@ final class Verdicts {
                 .orElseGet(() -> passesOver
                         ? new Judged(Verdict.PASSED_OVER, Optional.empty())
                         : new Judged(Verdict.OVERRIDDEN, OVERRIDDEN));
+    }
+
+    /** Whether only words that may never count override it. */
+    private boolean isContested(Step step, LineView line, Optional<Word> own) {
+        List<Word> open = line.firm().map(line::downTo).orElse(line.all()).stream()
+                .filter(word -> view.counts(word) && !word.hasFailed())
+                .toList();
+        return step.action() != Action.PASS_OVER
+                && open.size() > 1
+                && !EndCheck.says(open.getFirst(), step, own)
+                && open.stream().anyMatch(word -> EndCheck.says(word, step, own));
     }
 
     private Judged whyNotSet(LineView line) {

@@ -139,4 +139,17 @@ class TellingTest {
                 .isEmpty();
         assertThat(main.alerts).singleElement().asString().contains("still waits");
     }
+
+    @Test
+    void aChangeIsNotCalledOverriddenByOneThatMayNeverCount() {
+        main.send(place("north", 100));
+        Setting setting = main.setting(Way.CONFIRMED);
+        Planner.Planned planned = Planner.plan(setting, replace("north", 190), Consent.NONE);
+        other.send(Way.HELD, replace("north", 50));
+        Optional<Ask> later = Optional.of(new Ask(PaperAuction.money(50), Optional.empty()));
+        auction.held.forEach(
+                sent -> setting.view().present().apply(new Fact.Found(sent.entry(), "north", later, false)));
+        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, planned))).containsExactly(Verdict.UNCONFIRMED);
+        assertThat(auction.standing()).containsExactly("north 190");
+    }
 }
