@@ -68,7 +68,7 @@ before(async () => {
   const headers = { authorization: `Bearer ${hash.slice(1)}` };
   assert.equal((await fetch(`${origin}/api/auctions/${"0".repeat(64)}/listing`, { headers })).status, 400);
   // The outage is to begin before this desk has heard of the other bid.
-  await standby.route(/\/(pulse|bids)$/, (route) => route.abort());
+  await standby.route(/\/(pulse|bids\?earlier=recent)$/, (route) => route.abort());
   await type(standby, "lot-b", "1500");
   await see(standby, "Check before you send");
   await market.bid("standby", long, "place", "lot-b", "1500");

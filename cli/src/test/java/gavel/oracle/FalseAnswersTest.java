@@ -82,7 +82,6 @@ class FalseAnswersTest {
                 """);
     }
 
-
     @Test
     void norDoesOneThatCopiesAWithdrawalToTheNewListing() {
         check("""
