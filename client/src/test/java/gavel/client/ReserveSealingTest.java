@@ -15,14 +15,17 @@ import gavel.protocol.Money;
 import gavel.protocol.Roster;
 import gavel.wire.Domain;
 import gavel.wire.Wire;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReserveSealingTest {
     private static final Domain TEST = new Domain("reserve-sealing-test");
@@ -54,6 +57,21 @@ class ReserveSealingTest {
     void everyReleaseSealsTheSameReservesAlike() {
         byte[] last = Wire.encode(seal(EXCHANGE, 1, 100, 250).getLast());
         assertThat(TEST.hash(last)).hasToString("85767df71b4dbf9bced7dfb572337eb689007601236d1e71f0427b4234838f2a");
+    }
+
+    @Test
+    void theKeyAloneCannotCheckAGuessAtTheReserves(@TempDir Path own, @TempDir Path thiefs) {
+        Listing listing = new Listing("day", 1, List.of(Listing.Lot.named("north")));
+        Function<Path, Element> sealedIn = folder -> ReserveSealing.terms(
+                        CLUSTER,
+                        EXCHANGE,
+                        ReserveSealing.salt(folder, listing.id(CLUSTER)),
+                        listing,
+                        List.of(new Money(100)))
+                .reserves()
+                .getFirst()
+                .u();
+        assertThat(sealedIn.apply(own)).isEqualTo(sealedIn.apply(own)).isNotEqualTo(sealedIn.apply(thiefs));
     }
 
     private static List<Ciphertext> seal(SigningKey exchange, long closeNs, long... cents) {
