@@ -6,8 +6,6 @@ import gavel.core.message.OpeningMessage.Shared;
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Claim;
 import gavel.crypto.tdh2.Fold;
-import gavel.crypto.tdh2.KeyCheck;
-import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
 import gavel.protocol.opening.Heads;
@@ -45,10 +43,10 @@ final class ChunkState {
     }
 
     /** An opener's latest proposal, the answer given to it, and the sums that were taken over it. */
-    record Offer(Propose proposal, Confirm confirm, Fold fold, Optional<KeyCheck> keyCheck) {}
+    record Offer(Propose proposal, Confirm confirm, Fold fold) {}
 
-    /** A verified combination. Those who confirmed it can check its keys. */
-    record Locked(Combination combination, Openable openable, Optional<Prepared> prepared) implements Stage {
+    /** A verified combination. */
+    record Locked(Combination combination, Openable openable) implements Stage {
         private static final int BYTES_PER_PROOF = 250;
 
         /** A boxed position, as each withdrawal has. */
@@ -60,9 +58,6 @@ final class ChunkState {
                     + (long) BYTES_PER_SHUT * openable.shut().size();
         }
     }
-
-    /** All of a check of the keys that can be done without the blinds. */
-    record Prepared(KeyCheck check, Quorum members) {}
 
     record Open(OpenedHeads heads) implements Stage {}
 

@@ -12,14 +12,11 @@ import gavel.core.message.OpeningMessage.Want;
 import gavel.core.message.OpeningMessage.Whole;
 import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.ChunkState.Offer;
-import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.ChunkState.Stage;
 import gavel.core.opening.ChunkState.Uncombined;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.group.Element;
-import gavel.crypto.tdh2.KeyCheck;
-import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.opening.Chunk;
 import gavel.protocol.opening.ChunkId;
 import gavel.protocol.opening.Combination;
@@ -71,8 +68,7 @@ final class CombinationStore {
         stored.ifPresent(whole -> whole.testimony()
                 .filter(_ -> isUsable(whole.combination()))
                 .ifPresentOrElse(
-                        word -> parts.chunks()
-                                .move(state, new Locked(whole.combination(), word.openable(), Optional.empty())),
+                        word -> parts.chunks().move(state, new Locked(whole.combination(), word.openable())),
                         () -> inbox.put(self.validator(), whole)));
         if (stored.isEmpty() && state.source.stampNs() < longAgoNs && state.stage() instanceof Uncombined chunk) {
             foundLate.add(state.id);
@@ -93,9 +89,10 @@ final class CombinationStore {
     void review(ChunkState state, int sender) {
         if (!(state.stage() instanceof Uncombined chunk)) {
             List.of(Invite.class, Proved.class, Whole.class).forEach(kind -> inbox.take(sender, state.id, kind));
-            boolean asked = inbox.take(sender, state.id, Ask.class).isPresent();
+            Optional<Ask> asked = inbox.take(sender, state.id, Ask.class);
+            asked.ifPresent(ask -> inbox.setAside(sender, ask));
             boolean proposed = inbox.take(sender, state.id, Propose.class).isPresent();
-            if ((asked || proposed) && sender != self.validator()) {
+            if ((asked.isPresent() || proposed) && sender != self.validator()) {
                 serve(self, sender, parts.auction(), state.id);
             }
             return;
@@ -143,16 +140,12 @@ final class CombinationStore {
         }
         Whole whole = inbox.take(sender, state.id, Whole.class).orElseThrow();
         IntFunction<Element> shareKeys = parts.blinds().shareKeys(whole.form());
-        Optional<KeyCheck> keyCheck = state.confirmed(
-                        whole.combination().skips(), whole.combination().claim())
-                .flatMap(Offer::keyCheck);
-        return ChunkState.advancingJob(
-                List.of(state), () -> verify(state.source, whole, shareKeys, keyCheck), verified -> {
-                    verified.ifPresentOrElse(
-                            next -> keep(state, sender, whole, next),
-                            () -> parts.peers().caught(sender));
-                    review.accept(state);
-                });
+        return ChunkState.advancingJob(List.of(state), () -> verify(state.source, whole, shareKeys), verified -> {
+            verified.ifPresentOrElse(
+                    next -> keep(state, sender, whole, next),
+                    () -> parts.peers().caught(sender));
+            review.accept(state);
+        });
     }
 
     /** Whether it has the right positions, every blind in it is in the log here, and none is known to be wrong. */
@@ -163,15 +156,8 @@ final class CombinationStore {
     }
 
     /** Where it brings its chunk, unless it is forged. */
-    private Optional<Stage> verify(
-            Source source, Whole whole, IntFunction<Element> shareKeys, Optional<KeyCheck> keyCheck) {
-        Combination combination = whole.combination();
-        return openableIfProved(source, whole, shareKeys)
-                .map(openable -> new Locked(
-                        combination,
-                        openable,
-                        keyCheck.map(check ->
-                                new Prepared(check, new Quorum(self.cluster().key(), combination.members())))));
+    private Optional<Stage> verify(Source source, Whole whole, IntFunction<Element> shareKeys) {
+        return openableIfProved(source, whole, shareKeys).map(openable -> new Locked(whole.combination(), openable));
     }
 
     private Optional<Openable> openableIfProved(Source source, Whole whole, IntFunction<Element> shareKeys) {

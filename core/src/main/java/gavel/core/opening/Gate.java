@@ -3,7 +3,6 @@ package gavel.core.opening;
 import gavel.core.host.Self;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Claim;
-import gavel.crypto.tdh2.DecodedClaim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyShare;
@@ -49,10 +48,9 @@ final class Gate {
 
         /** Folds here, so that U is made of this chunk's ciphertexts and of nothing that the opener chose. */
         Optional<Confirmation> confirm(Chunk chunk, Claim claim) {
-            return chunk.ciphertexts().decode(claim).map(decoded -> {
-                Fold fold = decoded.fold();
-                return new Confirmation(decoded, fold, keyFor(chunk.auction()).prove(fold));
-            });
+            return chunk.ciphertexts()
+                    .fold(claim)
+                    .map(fold -> new Confirmation(fold, keyFor(chunk.auction()).prove(fold)));
         }
 
         private KeyShare keyFor(Digest labelled) {
@@ -63,7 +61,7 @@ final class Gate {
         }
     }
 
-    record Confirmation(DecodedClaim decoded, Fold fold, ShareProof proof) {}
+    record Confirmation(Fold fold, ShareProof proof) {}
 
     private final Self self;
     private final Auction auction;

@@ -1,11 +1,14 @@
 package gavel.core.opening;
 
+import gavel.core.message.OpeningMessage.Ask;
 import gavel.core.message.OpeningMessage.OfChunk;
 import gavel.protocol.opening.ChunkId;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -22,6 +25,9 @@ final class Inbox {
     private final List<SequencedMap<Key, OfChunk>> bySender;
     private final Predicate<OfChunk> ready;
 
+    /** By sender, the latest requests that got a combination for an answer. Their sender may have heard of a bar first. */
+    private final Map<Integer, SequencedMap<Key, OfChunk>> setAside = new TreeMap<>();
+
     /** {@code ready} says which messages can be seen yet. */
     Inbox(int validators, Predicate<OfChunk> ready) {
         this.ready = ready;
@@ -31,7 +37,25 @@ final class Inbox {
     }
 
     void put(int sender, OfChunk message) {
-        SequencedMap<Key, OfChunk> messages = bySender.get(sender - 1);
+        put(bySender.get(sender - 1), message);
+    }
+
+    void setAside(int sender, Ask ask) {
+        put(setAside.computeIfAbsent(sender, _ -> new LinkedHashMap<>()), ask);
+    }
+
+    /** Lets those requests wait again that were set aside, and whose answer has turned out to be of no use. */
+    void bringBack(Predicate<Ask> isUnanswered) {
+        setAside.forEach((sender, asks) -> asks.entrySet().removeIf(ask -> {
+            boolean returns = isUnanswered.test((Ask) ask.getValue());
+            if (returns && !bySender.get(sender - 1).containsKey(ask.getKey())) {
+                put(sender, ask.getValue());
+            }
+            return returns;
+        }));
+    }
+
+    private static void put(SequencedMap<Key, OfChunk> messages, OfChunk message) {
         messages.putLast(new Key(message.chunk(), message.getClass()), message);
         if (messages.size() > MAX_PER_SENDER) {
             messages.pollFirstEntry();

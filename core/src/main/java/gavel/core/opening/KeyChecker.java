@@ -4,10 +4,8 @@ import gavel.core.host.Self;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Witnessed;
 import gavel.core.opening.ChunkState.Open;
-import gavel.core.opening.ChunkState.Prepared;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
-import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.KeyCheck;
 import gavel.protocol.opening.Bodies;
@@ -105,7 +103,7 @@ final class KeyChecker {
     private Optional<OpenedBundle> check(
             Keys given, Map<ChunkId, OpenedHeads> open, Map<ChunkId, LockedChunk> locked, OpenBlinds blinds) {
         List<OpenedHeads> heads = new ArrayList<>();
-        List<KeyCheck.Run> unprepared = new ArrayList<>();
+        List<KeyCheck.Run> runs = new ArrayList<>();
         for (ChunkId id : given.chunks()) {
             LockedChunk chunk = locked.get(id);
             if (chunk == null) {
@@ -114,19 +112,15 @@ final class KeyChecker {
             }
             Elements keys = given.keys().get(heads.size());
             Bodies bodies = chunk.bodies();
-            Scalar blind = chunk.blind(self.cluster().key(), blinds);
-            Optional<Prepared> prepared = chunk.locked().prepared().filter(_ -> bodies.areAllCombined());
-            if (keys.size() != bodies.validCount()
-                    || !prepared.map(ready -> ready.check().passes(keys, blind)).orElse(true)) {
+            if (keys.size() != bodies.validCount()) {
                 return Optional.empty();
             }
-            if (prepared.isEmpty()) {
-                unprepared.add(new KeyCheck.Run(bodies.u(), bodies.blinded(), blind, keys));
-            }
+            runs.add(new KeyCheck.Run(
+                    bodies.u(), bodies.blinded(), chunk.blind(self.cluster().key(), blinds), keys));
             heads.add(bodies.open(keys));
         }
         return Optional.of(new OpenedBundle(given.chunks(), heads))
-                .filter(_ -> unprepared.isEmpty()
-                        || KeyCheck.allPass(unprepared, self.host().random()));
+                .filter(_ ->
+                        runs.isEmpty() || KeyCheck.allPass(runs, self.host().random()));
     }
 }

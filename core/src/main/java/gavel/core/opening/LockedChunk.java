@@ -20,9 +20,6 @@ record LockedChunk(Source source, Locked locked, Places needless) {
     }
 
     Scalar blind(ThresholdKey key, OpenBlinds blinds) {
-        OpenedChunk opened = OpenedChunk.of(locked.combination(), blinds);
-        return locked.prepared()
-                .map(ready -> ready.members().combineScalars(opened.blinds()))
-                .orElseGet(() -> opened.blind(key));
+        return OpenedChunk.of(locked.combination(), blinds).blind(key);
     }
 }

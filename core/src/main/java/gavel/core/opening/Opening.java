@@ -288,6 +288,9 @@ public final class Opening {
         }
         if (stricter) {
             parts.chunks().dropMisfits();
+            parts.inbox()
+                    .bringBack(ask -> parts.heads().allow(ask.chunk(), ask.skipped())
+                            && !parts.chunks().get(ask.chunk()).orElseThrow().isCombined());
             unblinder.start(List.copyOf(parts.chunks().locked()));
         }
         advance();
@@ -302,8 +305,7 @@ public final class Opening {
                 .forEach(parts.peers()::caught);
         List<ChunkState> locked = List.copyOf(parts.chunks().locked());
         locked.stream()
-                .filter(state ->
-                        state.stage() instanceof Locked(var combination, var _, var _) && !open.opens(combination))
+                .filter(state -> state.stage() instanceof Locked(var combination, var _) && !open.opens(combination))
                 .forEach(state -> parts.chunks().move(state, new Uncombined()));
         unblinder.start(locked);
         advance();

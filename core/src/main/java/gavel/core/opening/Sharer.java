@@ -117,16 +117,14 @@ final class Sharer {
             return Optional.empty();
         }
         Propose propose = inbox.take(opener, state.id, Propose.class).orElseThrow();
-        // Sums for a check of the keys are of no use once a link has taken one of the heads away.
-        boolean keepsHeads = !state.expectsLinks(parts.heads());
-        return Jobs.job(() -> confirm(state, propose, permit.get(), keepsHeads), confirmation -> {
+        return Jobs.job(() -> confirm(state, propose, permit.get()), confirmation -> {
             confirmation.ifPresentOrElse(
                     offer -> answer(state, opener, offer), () -> parts.peers().caught(opener));
             review.accept(state);
         });
     }
 
-    private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit, boolean keepsHeads) {
+    private Optional<Offer> confirm(ChunkState state, Propose propose, Permit permit) {
         Chunk chunk = state.source.checked(propose.skipped());
         Digest claim = Combination.digest(propose.skipped(), propose.claim());
         Self self = parts.self();
@@ -145,13 +143,7 @@ final class Sharer {
                     claim,
                     made.proof(),
                     self.identity().sign(statement));
-            return new Offer(
-                    propose,
-                    confirm,
-                    made.fold(),
-                    Optional.of(made.decoded())
-                            .filter(_ -> keepsHeads)
-                            .map(decoded -> decoded.keyCheck(self.host().random())));
+            return new Offer(propose, confirm, made.fold());
         });
     }
 

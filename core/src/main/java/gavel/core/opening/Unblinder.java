@@ -199,7 +199,7 @@ final class Unblinder {
                     && states.stream().anyMatch(ChunkState::isLocked)
                     && self.active()
                     && !parts.turns().settled()) {
-                witnesses.call(states.getFirst(), chunks.getFirst().locked(), done.keys(), done.endorsed());
+                witnesses.call(states.getFirst(), done.keys(), done.endorsed());
             }
             open(done.endorsed().opened());
         });

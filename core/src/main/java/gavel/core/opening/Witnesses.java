@@ -6,7 +6,6 @@ import gavel.core.host.Timer;
 import gavel.core.message.OpeningMessage.Keys;
 import gavel.core.message.OpeningMessage.Unsealed;
 import gavel.core.message.OpeningMessage.Witnessed;
-import gavel.core.opening.ChunkState.Locked;
 import gavel.core.opening.Jobs.Job;
 import gavel.core.opening.Jobs.Step;
 import gavel.crypto.sign.Signature;
@@ -39,9 +38,6 @@ final class Witnesses {
         final Keys keys;
         final OpenedBundle opened;
         final List<Integer> order;
-        /** Who should check it. Where the combination's members have prepared that, anyone else does three times the work. */
-        final long members;
-
         final long beganNs = parts.nowNs();
         final long[] askedNs = new long[unanswered.length];
         final List<Endorsement> endorsements = new ArrayList<>();
@@ -49,14 +45,10 @@ final class Witnesses {
         long awaited;
         long overdue;
 
-        Hearing(ChunkState state, Locked locked, Keys keys, OpenedBundle opened) {
+        Hearing(ChunkState state, Keys keys, OpenedBundle opened) {
             this.keys = keys;
             this.opened = opened;
             this.order = state.order;
-            this.members = (state.expectsLinks(parts.heads())
-                            ? order
-                            : locked.combination().members())
-                    .stream().mapToLong(member -> 1L << member).sum();
         }
     }
 
@@ -79,9 +71,9 @@ final class Witnesses {
         return new Endorsed(opened, self.identity().sign(opened.statement(parts.auction(), self.shard())));
     }
 
-    /** Has keys that were computed here checked, by witnesses that suit their first chunk, and then sends their amounts to everyone. */
-    void call(ChunkState first, Locked locked, Keys keys, Endorsed own) {
-        Hearing hearing = new Hearing(first, locked, keys, own.opened());
+    /** Has keys that were computed here checked, by witnesses in their first chunk's order, and then sends their amounts to everyone. */
+    void call(ChunkState first, Keys keys, Endorsed own) {
+        Hearing hearing = new Hearing(first, keys, own.opened());
         hearings.put(keys.chunks(), hearing);
         unfinished.put(keys.chunks(), hearing);
         onWitnessed(self.validator(), new Witnessed(parts.auction(), keys.chunks(), own.signature()));
@@ -137,14 +129,14 @@ final class Witnesses {
         }
     }
 
-    /** A willing member with fewer unanswered than {@code limit}, or else anyone with none, or else zero. */
+    /** A willing validator with fewer unanswered than {@code limit}, or else anyone with none, or else zero. */
     private int leastBusy(Hearing hearing, int limit) {
         long open = parts.peers().able() & ~hearing.awaited & ~hearing.signed;
         int best = 0;
         int leastLoad = limit + 1;
         for (int validator : hearing.order) {
-            boolean member = (hearing.members & parts.peers().willing() & 1L << validator) != 0;
-            int load = unanswered[validator] + (member ? 0 : limit);
+            boolean isWilling = (parts.peers().willing() & 1L << validator) != 0;
+            int load = unanswered[validator] + (isWilling ? 0 : limit);
             if ((open & 1L << validator) != 0 && unanswered[validator] < limit && load < leastLoad) {
                 best = validator;
                 leastLoad = load;

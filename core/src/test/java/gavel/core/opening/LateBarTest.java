@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results come in time only because most shares are made during bidding. A bar just before the close must not undo that. */
@@ -38,10 +40,11 @@ class LateBarTest {
     private final Sealer.Bidder small = new Sealer.Bidder(SigningKey.generate(random), 0);
 
     /** Other ciphertexts lie in the bids' place for a while, so a share that is made again would be a different one. */
-    @Test
-    void chunksWithABarredBidAreCombinedAgainFromTheSharesThatWereMade() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void chunksWithABarredBidAreCombinedAgainFromTheSharesThatWereMade(long seed) {
         List<StampedBatch> lane = lane();
-        Openings all = halfWayThrough(lane);
+        Openings all = halfWayThrough(lane, seed);
         Set<Elements> before = shares(all);
         all.traffic.clear();
 
@@ -62,7 +65,7 @@ class LateBarTest {
     @Test
     @ExpectedToFail(value = "a chunk with one barred bid is combined again", withExceptions = AssertionError.class)
     void aBarLeavesWorkOnlyForItsOwnBids() {
-        Openings all = halfWayThrough(lane());
+        Openings all = halfWayThrough(lane(), 1);
         int before = shares(all).size();
         all.traffic.clear();
         all.order(new Instruction.Suspend("small", true));
@@ -70,9 +73,9 @@ class LateBarTest {
         assertThat(shares(all).size()).isLessThan(before / 4);
     }
 
-    private Openings halfWayThrough(List<StampedBatch> lane) {
+    private Openings halfWayThrough(List<StampedBatch> lane, long seed) {
         day.lanes.put(LANE, CheckedBatch.check(lane));
-        Openings all = new Openings(day, 1);
+        Openings all = new Openings(day, seed);
         all.order(new Instruction.Enrol(
                 List.of(new Instruction.Enrolment("small", small.key().verifyingKey(), Optional.empty()))));
         all.agenda.runFor(Day.CLOSE.dividedBy(2));

@@ -129,8 +129,12 @@ final class Openings {
     };
 
     Openings(Day day, long seed) {
+        this(day, new Random(seed));
+    }
+
+    Openings(Day day, Random random) {
         this.day = day;
-        this.random = new Random(seed);
+        this.random = random;
         ledger = new Ledger(day.cluster);
         order(new Instruction.Enrol(
                 List.of(new Instruction.Enrolment(Day.ACCOUNT, day.bidder.key().verifyingKey(), Optional.empty()))));

@@ -68,12 +68,8 @@ public final class CheckedCiphertexts {
     }
 
     /** Empty if the claim does not have one valid element for each ciphertext. */
-    public Optional<DecodedClaim> decode(Claim claim) {
-        return claim.elements().decode(validCount()).map(points -> new DecodedClaim(this, claim, points));
-    }
-
     public Optional<Fold> fold(Claim claim) {
-        return decode(claim).map(DecodedClaim::fold);
+        return claim.elements().decode(validCount()).map(points -> new Fold(this, claim, points));
     }
 
     /** Each point less {@code blind} times its ciphertext's u. The blind must have been released. */

@@ -32,14 +32,14 @@ public final class Unblinding {
     }
 
     /** What {@link #coefficients} combine into W - zu. */
-    static List<Points> terms(Points u, Points blinded) {
+    private static List<Points> terms(Points u, Points blinded) {
         return Stream.concat(
                         Stream.of(blinded),
                         Stream.iterate(u, lower -> lower.multiplyPublic(WORD)).limit(WORDS))
                 .toList();
     }
 
-    static List<Scalar> coefficients(Scalar blind) {
+    private static List<Scalar> coefficients(Scalar blind) {
         return Stream.concat(
                         Stream.of(Scalar.ONE),
                         IntStream.range(0, WORDS)

@@ -9,7 +9,6 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.CheckedCiphertexts;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Claim;
-import gavel.crypto.tdh2.DecodedClaim;
 import gavel.crypto.tdh2.Elements;
 import gavel.crypto.tdh2.Fold;
 import gavel.crypto.tdh2.KeyCheck;
@@ -59,12 +58,10 @@ public class OpeningBenchmark {
     private List<Elements> shares;
     private ProvedShares provedShares;
     private Claim claim;
-    private DecodedClaim decoded;
     private Fold fold;
     private List<ShareProof> proofs;
     private List<Element> shareKeys;
     private Unblinding unblinding;
-    private KeyCheck keyCheck;
     private Scalar blind;
     private Elements keys;
 
@@ -87,11 +84,9 @@ public class OpeningBenchmark {
         shares = blinded.stream().map(share -> share.shares(checked)).toList();
         provedShares = members.getFirst().provedShares(checked);
         claim = new Claim(quorum.combineElements(shareKeys), combine());
-        decoded = checked.decode(claim).orElseThrow();
-        fold = decoded.fold();
+        fold = checked.fold(claim).orElseThrow();
         proofs = blinded.stream().map(share -> share.prove(fold)).toList();
         unblinding = prepareKeys();
-        keyCheck = prepareCheck();
         keys = computeKeys();
         if (!verifyCombination() || !checkKeys() || !verifyOneValidatorsShares()) {
             throw new AssertionError("the benchmark would time a failure");
@@ -133,11 +128,6 @@ public class OpeningBenchmark {
     }
 
     @Benchmark
-    public KeyCheck prepareCheck() {
-        return decoded.keyCheck(random);
-    }
-
-    @Benchmark
     public Unblinding prepareKeys() {
         return new Unblinding(checked.u(), claim.elements());
     }
@@ -154,7 +144,7 @@ public class OpeningBenchmark {
 
     @Benchmark
     public boolean checkKeys() {
-        return keyCheck.passes(keys, blind);
+        return KeyCheck.allPass(List.of(new KeyCheck.Run(checked.u(), claim.elements(), blind, keys)), random);
     }
 
     /** What a reader pays for each validator's shares of a lot. */

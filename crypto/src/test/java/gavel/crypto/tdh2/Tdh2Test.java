@@ -206,7 +206,6 @@ class Tdh2Test {
                 .toList()));
         assertThat(opened(w)).isZero();
 
-        KeyCheck prepared = new KeyCheck(Unblinding.points(checked.u()), Unblinding.points(w), random);
         Scalar z = quorum.combineScalars(
                 range(3, 16).stream().map(j -> share(j).blind(Digest.ZERO)).toList());
         Scalar ofAnotherAuction = quorum.combineScalars(
@@ -215,19 +214,16 @@ class Tdh2Test {
         Elements keys = Unblinding.keys(checked.u(), w, z);
         assertThat(opened(keys)).isEqualTo(COUNT);
         assertThat(new Unblinding(checked.u(), w).keys(z)).isEqualTo(keys);
-        for (Predicate<Elements> check : List.<Predicate<Elements>>of(
-                given -> prepared.passes(given, z),
-                given -> KeyCheck.allPass(
-                        List.of(
-                                new KeyCheck.Run(checked.u(), keys, Scalar.ZERO, keys),
-                                new KeyCheck.Run(checked.u(), w, z, given)),
-                        random))) {
-            assertThat(check).accepts(keys).rejects(replaceOne(keys), w, keys.followedBy(keys));
-            for (int position = 0; position < COUNT; position++) {
-                byte[] wrong = keys.packed().clone();
-                Element.GENERATOR.write(wrong, position * Element.SIZE);
-                assertThat(check).rejects(new Elements(wrong));
-            }
+        Predicate<Elements> check = given -> KeyCheck.allPass(
+                List.of(
+                        new KeyCheck.Run(checked.u(), keys, Scalar.ZERO, keys),
+                        new KeyCheck.Run(checked.u(), w, z, given)),
+                random);
+        assertThat(check).accepts(keys).rejects(replaceOne(keys), w, keys.followedBy(keys));
+        for (int position = 0; position < COUNT; position++) {
+            byte[] wrong = keys.packed().clone();
+            Element.GENERATOR.write(wrong, position * Element.SIZE);
+            assertThat(check).rejects(new Elements(wrong));
         }
     }
 

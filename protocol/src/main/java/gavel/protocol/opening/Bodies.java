@@ -37,11 +37,6 @@ public final class Bodies {
         this.combined = combination.claim().elements();
     }
 
-    /** Whether every element of the combination is a head's. */
-    public boolean areAllCombined() {
-        return ranks.length == combined.size();
-    }
-
     public int validCount() {
         return ranks.length;
     }
