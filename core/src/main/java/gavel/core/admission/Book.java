@@ -457,7 +457,14 @@ public final class Book implements DepositCounter {
     private void endByMark(int line) {
         long beforeCents = heldCents(line);
         int doubtedLines = doubts.size();
-        lines.top(line).ifPresent(top -> marks.judgeTop(line, top.revision()));
+        lines.top(line).ifPresent(top -> {
+            marks.judgeTop(line, top.revision());
+            // A top that had been ended may hold again.
+            long mostCents = mostCents(lines.key(line), beforeCents);
+            if (top.deposit() > mostCents) {
+                lines.setTop(line, new Top(top.revision(), top.slot(), top.set(), mostCents));
+            }
+        });
         if (doubt(line)
                 .filter(doubt -> marks.ends(doubt.mark(), doubt.greatest().revision()))
                 .isPresent()) {

@@ -7,6 +7,8 @@ import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Numbers the marks of each key and lot in the {@link Book}, and knows which of them each line's top has. */
 final class Marks {
@@ -18,7 +20,17 @@ final class Marks {
     private static final long INHERITED = 1L << 32;
     private static final long ENDED = 1L << 33;
 
+    private static final int BYTES_PER_SPAN = 96;
+
+    /** The least and the greatest of some revisions. */
+    private record Span(long least, long greatest) {
+        Span and(Span other) {
+            return new Span(Math.min(least, other.least), Math.max(greatest, other.greatest));
+        }
+    }
+
     private final LineTops lines;
+    private final PagedRows.Overflow overflow;
     private final long salt;
     private final Cells cells;
     private final PagedRows rows;
@@ -32,9 +44,16 @@ final class Marks {
     /** By line, where the top took its mark from below: the revision of the bid that brought it. */
     private final PagedRows broughtAt;
 
+    /** The marks that have ended a top which took them from below. */
+    private final BitSet endedAnHeir = new BitSet();
+
+    /** By such a mark, the entries that have come out of order since. They may show that the top had nothing to take. */
+    private final Map<Integer, Span> latecomers = new HashMap<>();
+
     Marks(LineTops lines, long salt, PagedRows.Overflow overflow) {
         this.lines = lines;
         this.salt = salt;
+        this.overflow = overflow;
         this.cells = new Cells(overflow);
         this.rows = new PagedRows(LINE + 1, overflow);
         this.ofTop = new PagedRows(1, overflow);
@@ -84,13 +103,19 @@ final class Marks {
         return onSeveralLines.get(mark);
     }
 
-    /** Notes an entry with the mark that is sure to count, and returns whether it is the latest. */
+    /** Notes an entry with the mark that is sure to count, and returns whether that may change which bids the mark has ended. */
     boolean lift(int mark, long revision) {
-        boolean isLatest = revision > rows.get(mark, REVISION);
-        if (isLatest) {
+        if (revision > rows.get(mark, REVISION)) {
             rows.set(mark, REVISION, revision);
+            return true;
         }
-        return isLatest;
+        if (revision == 0 || !ends(mark, revision) || !endedAnHeir.get(mark)) {
+            return false;
+        }
+        Span before = latecomers.get(mark);
+        overflow.count(before == null ? BYTES_PER_SPAN : 0);
+        onSeveralLines.set(mark);
+        return !latecomers.merge(mark, new Span(revision, revision), Span::and).equals(before);
     }
 
     /** Whether such an entry ends a bid with this mark and revision. */
@@ -136,7 +161,13 @@ final class Marks {
 
     /** Ends the line's top, which has this revision, if its mark has a later entry. */
     void judgeTop(int line, long revision) {
-        if (ends(of(line), revision)) {
+        Span late = isInherited(line) ? latecomers.get((int) state(line) - 1) : null;
+        if (late != null && late.greatest() > broughtAt.get(line, 0) && late.least() <= revision) {
+            setTop(line, NONE);
+        } else if (ends(of(line), revision)) {
+            if (isInherited(line)) {
+                endedAnHeir.set(of(line));
+            }
             ofTop.set(line, 0, state(line) | ENDED);
         } else if (isInherited(line) && ends(of(line), broughtAt.get(line, 0))) {
             setTop(line, NONE);

@@ -65,6 +65,24 @@ class MarksTest {
     }
 
     @Test
+    void orThatItsMarkHadBeenEndedFromAnotherLine() {
+        holdsWhatStands(List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), seal(byMark(2, 4, 7)), seal(byMark(2, 2, 7))));
+    }
+
+    @Test
+    void inNoOrderDoesItHoldTooLittleForBidsWithNoMark() {
+        List<Entries> pool = pool(true);
+        for (int round = 0; round < 20_000; round++) {
+            Collections.shuffle(pool, random);
+            Book fresh = BookTest.emptyBook(1);
+            for (int at = 0; at < 8; at++) {
+                fresh.count(slot(pool.get(at)), pool.get(at), 0);
+                assertThat(fresh.heldCents(KEY)).isGreaterThanOrEqualTo(standingCents(pool.subList(0, at + 1)));
+            }
+        }
+    }
+
+    @Test
     void itHoldsEnoughWhicheverDoubtsAndConditionsCount() {
         List<Entries> pool = pool(false);
         IntStream.range(0, 40)
