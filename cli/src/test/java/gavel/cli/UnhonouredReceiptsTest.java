@@ -20,6 +20,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,23 +32,26 @@ class UnhonouredReceiptsTest {
 
     @Test
     void aBidThatAFalseLinkVoidsIsNotListedAsAcknowledged(@TempDir Path folder) throws Exception {
-        try (Venue venue = new Venue(folder)) {
-            Player player = new Player(venue, "hydro", 10_000, close);
-            Sealer.Bidder bidder =
-                    new Sealer.Bidder(AccountFolder.open(player.home).keys().getFirst(), 0);
-            Bidding bidding = venue.client()
-                    .bidding(player.auction().id(), player.auction().closeNs(), 0);
-            // The first bid waits until the validators take entries.
-            player.run(player.home, "bid place east 100");
-            Receipt north = send(bidding, bid(bidding, bidder, 0));
-            byte[] south = bid(bidding, bidder, 1).bytes();
-            ByteBuffer.wrap(south)
-                    .putLong(Entries.LINK_AT, Link.position(north.rank().lane(), north.place()));
-            send(bidding, bidding.sealer().sign(south, List.of(bidder)));
+        assertListedAsCharged(folder, (bidding, bidder) -> linkFalsely(bidding, bidder, bidding.sealer()::seal));
+    }
 
-            List<String> listed = Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged");
-            assertThat(player.charged()).containsExactlyInAnyOrderElementsOf(listed);
-        }
+    @Test
+    @ExpectedToFail(value = "the account's key cannot read that link", withExceptions = AssertionError.class)
+    void norIsAWriteOnlyOne(@TempDir Path folder) throws Exception {
+        assertListedAsCharged(
+                folder, (bidding, bidder) -> linkFalsely(bidding, bidder, bidding.sealer()::sealWriteOnly));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the links in a set are not checked", withExceptions = AssertionError.class)
+    void norIsAMemberOfASet(@TempDir Path folder) throws Exception {
+        assertListedAsCharged(folder, (bidding, bidder) -> {
+            Sealer.SealedSet set = bidding.sealer().sealSet(bid(bidding, bidder, 0), new SecureRandom());
+            send(bidding, set.members());
+            byte[] commit = set.commit().bytes();
+            commit[Entries.SIGNATURE_AT - 1] ^= 1;
+            send(bidding, bidding.sealer().sign(commit, List.of(bidder)));
+        });
     }
 
     @Test
@@ -76,16 +81,43 @@ class UnhonouredReceiptsTest {
         }
     }
 
-    private static Entries bid(Bidding bidding, Sealer.Bidder bidder, int lot) {
-        Sealer.Value value = Sealer.Value.bid(
+    private void assertListedAsCharged(Path folder, BiConsumer<Bidding, Sealer.Bidder> program) throws Exception {
+        try (Venue venue = new Venue(folder)) {
+            Player player = new Player(venue, "hydro", 10_000, close);
+            // The first bid waits until the validators take entries.
+            player.run(player.home, "bid place east 100");
+            program.accept(
+                    venue.client()
+                            .bidding(player.auction().id(), player.auction().closeNs(), 0),
+                    new Sealer.Bidder(AccountFolder.open(player.home).keys().getFirst(), 0));
+
+            List<String> listed = Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged");
+            // A write-only bid is listed without its amount.
+            assertThat(player.charged())
+                    .containsExactlyInAnyOrderElementsOf(listed.stream()
+                            .map(bid -> bid.replace("south ?", "south 100"))
+                            .toList());
+        }
+    }
+
+    private static void linkFalsely(
+            Bidding bidding, Sealer.Bidder bidder, BiFunction<List<Sealer.Value>, SecureRandom, Entries> seal) {
+        Receipt north = send(bidding, seal.apply(bid(bidding, bidder, 0), new SecureRandom()));
+        byte[] south = seal.apply(bid(bidding, bidder, 1), new SecureRandom()).bytes();
+        ByteBuffer.wrap(south)
+                .putLong(Entries.LINK_AT, Link.position(north.rank().lane(), north.place()));
+        send(bidding, bidding.sealer().sign(south, List.of(bidder)));
+    }
+
+    private static List<Sealer.Value> bid(Bidding bidding, Sealer.Bidder bidder, int lot) {
+        return List.of(Sealer.Value.bid(
                 bidder,
                 lot,
                 Line.FIRST,
                 Futures.await(bidding.revision()),
                 Entries.NO_MARK,
                 new Money(10_000),
-                new Money(50_000));
-        return bidding.sealer().seal(List.of(value), new SecureRandom());
+                new Money(50_000)));
     }
 
     /** To one validator, since a copy in a second lane would open by itself. */

@@ -73,7 +73,7 @@ class FormerLimitsTest {
     }
 
     @Test
-    void aBookEndsAPlainBidThatNoReadHasShown() {
+    void aBookEndsAProgramsBidWithNoLineThatNoReadHasShown() {
         check("""
                 other sealer held> add north 90
                 main> set north 30
@@ -83,7 +83,28 @@ class FormerLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
+    void aBookEndsAPlainBidThatNoReadHasShown() {
+        check("""
+                other sealer held> add north 90 undated
+                main> set north 30
+                arrive
+                stands north 30
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a plain bid has no date, so no sweep ends it", withExceptions = AssertionError.class)
     void aProgramsWithdrawalOfALotEndsAPlainBid() {
+        check("""
+                other sealer> add north 90 undated
+                other sealer> withdraw north
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aProgramsWithdrawalOfALotEndsItsBidWithNoLine() {
         check("""
                 other sealer> add north 90
                 other sealer> withdraw north

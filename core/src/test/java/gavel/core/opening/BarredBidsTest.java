@@ -10,10 +10,15 @@ import gavel.core.opening.Openings.Sent;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.opening.HeadTable;
+import gavel.protocol.opening.Heads;
+import gavel.protocol.opening.OpenBlinds;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.opening.Run;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -61,6 +66,50 @@ class BarredBidsTest {
         all.agenda.runFor(ofSeconds(2));
         assertThat(all.member(1).opening.opened().orElseThrow().amounts(Day.BUSY))
                 .containsOnly(Amounts.UNOPENABLE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "links lead through the bids on all lots", withExceptions = AssertionError.class)
+    void norAreThoseInAChain() {
+        assertOnlyTheSecondLotOpens(new Day(5, 7, 1).withChain(place -> place % 2));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a commit opens its whole set", withExceptions = AssertionError.class)
+    void norAreThoseInABook() {
+        assertOnlyTheSecondLotOpens(new Day(5, 7, 1).withBook());
+    }
+
+    @Test
+    @ExpectedToFail(value = "one release opens all shares that were ever made", withExceptions = AssertionError.class)
+    void whatALiarKeptFromBeforeABarOpensNoBid() {
+        all.agenda.runFor(Day.CLOSE.minusSeconds(1));
+        all.order(new Instruction.Suspend(Day.ACCOUNT, true));
+        assertOnlyTheReservesOpen();
+
+        OpenBlinds blinds =
+                Tables.BLINDS.get(all.member(2).self.store(), DAY.id).orElseThrow();
+        Heads unbarred = HeadTable.of(DAY.lanes.values(), _ -> false).finalHeads();
+        assertThat(all.sent(Whole.class).stream()
+                        .filter(sent -> sent.from() == 2 || sent.to() == 2)
+                        .map(sent -> OpenedChunk.of(((Whole) sent.message()).combination(), blinds))
+                        .filter(kept -> kept.id().lane().equals(Optional.of(Day.BUSY)))
+                        .flatMap(kept -> kept
+                                .open(
+                                        DAY.cluster.key(),
+                                        Run.ofBids(DAY.id, kept.id(), DAY.lanes.get(Day.BUSY), 75),
+                                        unbarred)
+                                .stream()))
+                .isEmpty();
+    }
+
+    private static void assertOnlyTheSecondLotOpens(Day day) {
+        Openings linked = new Openings(day, 1);
+        linked.order(new Instruction.WithdrawLots(day.id, List.of(0)));
+        linked.close();
+        linked.agenda.runFor(ofSeconds(2));
+        assertThat(linked.member(1).opening.opened().orElseThrow().amounts(Day.CHAIN))
+                .startsWith(Amounts.UNOPENABLE, 1);
     }
 
     private List<Sent> combineAhead() {

@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -97,12 +98,17 @@ final class Day {
 
     /** Adds a lane of 75 bids, each of which links to the one before it. */
     Day withChain() {
+        return withChain(_ -> 1);
+    }
+
+    /** The same, with a lot for each place. */
+    Day withChain(IntUnaryOperator lot) {
         Linker linker = new Linker(_ -> true);
         List<Entries> chain = new ArrayList<>();
         for (int place = 0; place < 75; place++) {
             Sealer.Value value = Sealer.Value.bid(
                     bidder,
-                    1,
+                    lot.applyAsInt(place),
                     Line.numbered(place + 1L),
                     Revision.at(0),
                     Entries.NO_MARK,
@@ -118,6 +124,17 @@ final class Day {
                     bid.getFirst(), new Receipt(new CertifiedHeader(acked, new Certificate(List.of())), tree.path(0)));
         }
         add(CHAIN, Entries.concat(chain), LongStream.range(0, 75).toArray());
+        return this;
+    }
+
+    /** Adds a lane with a book, whose two rows are on the two lots. */
+    Day withBook() {
+        List<Sealer.Value> rows = IntStream.of(0, 1)
+                .mapToObj(lot -> Sealer.Value.bid(
+                        bidder, lot, Line.FIRST, Revision.at(0), Entries.NO_MARK, new Money(lot), Money.ZERO))
+                .toList();
+        Sealer.SealedSet book = new Sealer(cluster, id).sealBook(rows, false, random);
+        add(CHAIN, Entries.concat(List.of(book.members(), book.commit())), 0, 1, 0);
         return this;
     }
 
