@@ -212,7 +212,7 @@ public final class Room {
             if (ofEntry == Place.COMMON || hasCommonRoom(need, supply)) {
                 return Place.COMMON;
             }
-            return ofEntry == Place.FOR_WITHDRAWALS || (ofEntry != Place.COMMON_FOR_CHANGES && hasSpareRoom(supply)) ? Place.SPARE_FOR_BATCHES : ofEntry;
+            return ofEntry != Place.COMMON_FOR_CHANGES && hasSpareRoom(supply) ? Place.SPARE_FOR_BATCHES : ofEntry;
         }
 
         private void add(VerifyingKey key, Place place, int weight) {
