@@ -27,7 +27,7 @@ public final class Client implements AutoCloseable {
     final QuestionSignatures questionSignatures = new QuestionSignatures();
 
     /** By auction, and by whether the reader takes a doubt. */
-    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
+    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> recentListings = new ConcurrentHashMap<>();
 
     final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
 

@@ -53,6 +53,7 @@ public final class Reader {
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final String COUNTED = "counted=1";
     private static final int RETRY_MS = 100;
+    private static final int LISTING_KEPT_S = 5;
 
     private final Client client;
     private final Cluster cluster;
@@ -236,12 +237,15 @@ public final class Reader {
                 .agreed();
     }
 
-    /** Reads that overlap share one download, since a listing can take a slow line minutes. */
+    /** Reads that come close together share one download, since a listing can take a slow line minutes. */
     public CompletableFuture<Listing> listing(Digest auction) {
         var read = Map.entry(auction, doubt.isPresent());
-        CompletableFuture<Listing> shared = client.listingsUnderWay.computeIfAbsent(read, _ -> download(auction));
-        return shared.whenComplete((_, _) -> client.listingsUnderWay.remove(read, shared))
-                .copy();
+        CompletableFuture<Listing> shared = client.recentListings.compute(
+                read, (_, known) -> known == null || known.isCompletedExceptionally() ? download(auction) : known);
+        var _ = shared.whenCompleteAsync(
+                (_, _) -> client.recentListings.remove(read, shared),
+                CompletableFuture.delayedExecutor(LISTING_KEPT_S, TimeUnit.SECONDS));
+        return shared.copy();
     }
 
     private CompletableFuture<Listing> download(Digest auction) {

@@ -65,6 +65,7 @@ class SlowLineTest extends OnScriptedCluster {
         reads.getFirst().cancel(false);
 
         assertThat(reads.getLast().join()).isEqualTo(LISTING);
+        assertThat(listing(client).join()).isEqualTo(LISTING);
         assertThat(copies).hasValueLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
     }
 
