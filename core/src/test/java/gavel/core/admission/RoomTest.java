@@ -238,6 +238,18 @@ class RoomTest {
         }
     }
 
+    @Test
+    void thoseWhoWithdrawOneByOneLeaveTheOthersOfAFullShardTheirRoom() {
+        fillTheShard();
+        loseSeven();
+        for (int trader = 1; trader <= 200; trader++) {
+            taken(trader, Book.Kind.WITHDRAWAL, bids[trader], ALONE);
+            bids[trader] = 0;
+        }
+
+        assertThat(leftStanding(IN_FILES)).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void whateverTheAccountsOfAFullShardHaveSentEachCanSetAnEmptyBookWithSevenGone(long seed) {
