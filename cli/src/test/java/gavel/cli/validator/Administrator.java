@@ -13,6 +13,7 @@ import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.watch.Health;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
@@ -96,11 +97,17 @@ final class Administrator implements AutoCloseable {
     }
 
     Cluster holdCeremony(int epoch, List<String> names, String options) throws IOException {
+        return holdCeremony(epoch, names, options, Edition.NEWEST);
+    }
+
+    Cluster holdCeremony(int epoch, List<String> names, String options, Edition rules) throws IOException {
         String files = names.stream()
                 .map(name -> " @%d/%s/%s.member.json".formatted(epoch, name, name))
                 .collect(Collectors.joining());
         String roster = ok("validator roster --json --out @roster.json " + options + files);
-        String fingerprint = Json.mapper().readTree(roster).get("roster").asText();
+        String fingerprint = rules == Edition.NEWEST
+                ? Json.mapper().readTree(roster).get("roster").asText()
+                : rewriteRoster(rules);
         Futures.all(names.stream()
                         .map(name -> "validator ceremony @%d/%s/validator-0.json @roster.json --fingerprint %s"
                                 .formatted(epoch, name, fingerprint))
@@ -108,6 +115,14 @@ final class Administrator implements AutoCloseable {
                         .toList())
                 .join();
         return ClusterFile.read(folder.resolve("%d/%s/cluster.json".formatted(epoch, names.getFirst())));
+    }
+
+    /** As an earlier release would have made it. It returns the fingerprint. */
+    private String rewriteRoster(Edition rules) {
+        Path file = folder.resolve("roster.json");
+        Roster roster = ClusterFile.ROSTER.read(file).under(rules);
+        ClusterFile.ROSTER.write(file, roster);
+        return roster.id().toString();
     }
 
     /** Starts a process that may never be ready. */

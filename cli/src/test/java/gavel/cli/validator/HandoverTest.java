@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.Credential;
 import gavel.client.Exchange;
 import gavel.client.Futures;
+import gavel.client.Handover;
 import gavel.client.Network;
 import gavel.client.audit.AuditChain;
 import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.KeyFile;
@@ -207,18 +209,20 @@ class HandoverTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anAuditDoesNotTakeInheritedBalancesAsProved(boolean byAnOldRelease) throws Exception {
+        int from = byAnOldRelease ? TRIAL : OLD;
+        int to = byAnOldRelease ? TRIALS_NEXT : NEXT;
         if (byAnOldRelease) {
             handOverInTheFirstForm();
         } else {
-            admin.ok(handOver(OLD, NEXT));
+            admin.ok(handOver(from, to));
         }
-        String audit = holdAndExport(NEXT, "first");
+        String audit = holdAndExport(to, "first");
         admin.refused(audit, 3, "with which the previous cluster handed over");
         String inherited = admin.gavel(audit).text().replaceFirst("(?s).*keys of checkpoint (\\w+).*", "$1");
         assertThat(admin.ok(audit + " --trust " + inherited)).contains("PASSED ON TRUST");
 
-        admin.ok(handOver(OLD, NEXT));
-        assertThat(admin.ok(holdAndExport(NEXT, "second")))
+        admin.ok(handOver(from, to));
+        assertThat(admin.ok(holdAndExport(to, "second")))
                 .as("after a repeat of the handover")
                 .contains("PASSED ON TRUST");
     }
@@ -264,8 +268,10 @@ class HandoverTest {
         return "audit @%s --chain @audits-%d.json --cluster %s".formatted(name, cluster, file(cluster));
     }
 
-    private void handOverInTheFirstForm() {
-        Cluster old = ClusterFile.read(folder.resolve(file(OLD).substring(1)));
+    /** That form cannot name a roster that has an edition. */
+    private void handOverInTheFirstForm() throws Exception {
+        Cluster old = start(TRIAL, founding, MEMBERS.size(), Edition.V4);
+        next = start(TRIALS_NEXT, "--after " + file(TRIAL));
         SigningKey key = KeyFile.read(folder.resolve("exchange.key"));
         try (Network from = new Network(old);
                 Network to = new Network(next)) {
@@ -273,14 +279,9 @@ class HandoverTest {
                     .exchange(key)
                     .order(new Instruction.HandOver(next.roster(), next.key()))
                     .join();
-            // Each order has had a block: the enrolment, the credit and this one.
             CertifiedCheckpoint last = null;
             while (last == null) {
-                last = from.client()
-                        .archive()
-                        .checkpoint(3, new Credential.Key(key))
-                        .exceptionally(_ -> null)
-                        .join();
+                last = Handover.finalState(from.client()).join().orElse(null);
             }
             byte[] page = from.client()
                     .archive()
@@ -307,8 +308,12 @@ class HandoverTest {
     }
 
     private Cluster start(int cluster, String options, int threshold) throws Exception {
+        return start(cluster, options, threshold, Edition.NEWEST);
+    }
+
+    private Cluster start(int cluster, String options, int threshold, Edition rules) throws Exception {
         MEMBERS.forEach(name -> admin.init(cluster, name, 1, ""));
-        Cluster made = admin.holdCeremony(cluster, MEMBERS, options + " --threshold " + threshold);
+        Cluster made = admin.holdCeremony(cluster, MEMBERS, options + " --threshold " + threshold, rules);
         admin.start(MEMBERS.stream()
                 .map(name -> cluster + "/" + name + "/validator-0.json")
                 .toArray(String[]::new));
