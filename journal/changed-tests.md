@@ -79,3 +79,7 @@ The two marked cases of `LastMomentsTest` for an outage and a restart now send t
 One case each of `WithdrawLotsTest` and `StaleAnswersTest` relied on `postpone` [listing a withdrawn lot again](bugs/postpone-relists-withdrawn-lots.md) unasked. They now give `--relist`, and check what they did before.
 `PastDaysTest` asked that a book of one row leave memory. Books now leave by the thousand rows, so its later books have 601 rows each. It still watches the first book's row, and now also sends that row again.
 `SheetTest.aReferenceTakesWhateverTheSpreadsheetMadeOfIt` pinned three dates that were read otherwise than they were shown. Such a date is now refused, in `ShownReferenceTest`.
+
+## Tests that knew no edition
+
+`HandoverTest`'s handover in the form of 1.2.0 now starts from a roster with no edition, since that form has no place for one. `RefillingTest`, `ApiTest` and three stand-in validators in the TypeScript tests allow for the query `edition`. Their assertions are unchanged.

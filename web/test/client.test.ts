@@ -191,7 +191,7 @@ test("a refusal takes 2q - n validators that give the same reason", async () => 
 test("a later close than the listing's is not believed, however many validators agree on it", async () => {
   const lied = new Client(market.cluster, (member) => async (shard, path, body) => {
     const reply = await pinned(member)(shard, path, body);
-    if (reply.status !== 200 || !path.endsWith("/auctions/today")) {
+    if (reply.status !== 200 || !path.includes("/auctions/today?")) {
       return reply;
     }
     const info = decode(AuctionInfo, reply.body);
@@ -204,7 +204,7 @@ test("a later close than the listing's is not believed, however many validators 
 test("validators that hear no quorum do not say how an auction or its lines stand", async () => {
   const cutOff = new Client(market.cluster, (member) => async (...request) => ({
     ...(await pinned(member)(...request)),
-    withoutQuorum: /^\/v1\/auctions(\?.*|\/\w+)$/.test(request[1]),
+    withoutQuorum: /^\/v1\/auctions(\/\w+)?\?/.test(request[1]),
   }));
   const sealer = market.sealer(auction, "wind");
   await assert.rejects(cutOff.auction("today"), /hears no quorum/);

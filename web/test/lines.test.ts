@@ -58,7 +58,7 @@ function playing(play: (turn: number) => Played | undefined): gavel.Client {
       withdrawn: undefined,
       reason: undefined,
     } as const;
-    if (path.endsWith(auction)) {
+    if (path.includes(`${auction}?`)) {
       return { status: 200, body: gavel.AuctionInfo.encode(info) };
     }
     if (path.includes("auctions?")) {
