@@ -105,6 +105,32 @@ class WrongBidTest {
         assertThat(played.getLast().answer().verdict()).isEqualTo(Answer.Verdict.CONFIRMED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"main> withdraw north b", "main unread> withdraw north b", "other> add north 20 b"})
+    void theEndOfAnUnsentBidHidesNoBidThatItWasToReplace(String end) {
+        check("""
+                main> place north 90
+                main outage> place north 40 b #1
+                %s
+                main> list
+                main> resend
+                main> list
+                stands %s
+                """.formatted(end, end.contains("add") ? "north 20" : "nothing"));
+    }
+
+    @Test
+    void aNewPriceGoesToTheBooksRowThatItsStoredBidRepeated() {
+        check("""
+                main> list
+                other> set north 40
+                main outage> place north 40
+                main outage> replace north 30
+                main> resend
+                stands north 30
+                """);
+    }
+
     @Test
     void aNumberedRowDoesNotDoubleAReference() {
         check("""

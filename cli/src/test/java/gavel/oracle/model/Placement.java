@@ -26,18 +26,26 @@ record Placement(Given given, Row row) {
     Stream<Lot> outcomes(Lot lot) {
         List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
         List<Bid> past = lot.past().stream().filter(bid -> bid.hasWordsOf(row)).toList();
-        // A program that numbers its lines may give two of them one price, or go back to a price.
+        boolean isMeantAsADouble = given.command().verb() == Step.Verb.ADD && row.reference().isEmpty();
+// A program that numbers its lines may give two of them one price, or go back to a price.
         boolean mayBeNew = row.line() > 0
-                ? same.stream().allMatch(bid -> bid.is(Bid.Trait.NUMBERED) && !isOnItsLine(bid))
+                ? same.stream().allMatch(bid -> (bid.is(Bid.Trait.NUMBERED) || isMeantAsADouble) && !isOnItsLine(bid))
                 : same.stream().allMatch(this::mayDouble)
                         && (!same.isEmpty() || past.stream().allMatch(given::mayMiss));
         boolean mayBePassedOver = past.stream().anyMatch(bid -> !given.isConfirmed() || given.mayMiss(bid));
         return Stream.of(
                         same.stream().flatMap(bid -> repeat(lot, bid)),
                         placeNew(lot).filter(_ -> mayBeNew),
-                        Stream.of(lot).filter(_ -> mayBePassedOver),
+                        passOver(lot, past).filter(_ -> mayBePassedOver),
                         giveWay(lot))
                 .flatMap(Function.identity());
+    }
+
+    /** A repeat that places a waiting bid again, unaware of its change, accepts the new terms for that bid. */
+    private Stream<Lot> passOver(Lot lot, List<Bid> past) {
+        Stream<Lot> placed = lot.such(bid -> bid.is(Bid.Trait.WAITING) && past.stream().anyMatch(old -> given.mayMiss(old) && old.line() == bid.line())).stream()
+                .map(bid -> lot.map(it -> it.equals(bid) ? it.with(Bid.Trait.WAITING, false) : it, it -> it));
+        return Stream.concat(Stream.of(lot), placed);
     }
 
     /** {@code --allow unread} accepts a repeat until there is a read. A bid that has come to these words unseen is another bid. */

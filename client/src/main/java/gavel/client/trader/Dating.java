@@ -155,7 +155,9 @@ final class Dating {
             case LOST -> word.origin().undated(Unread.REFUTED, reach);
         };
         Revision revision = new Revision(date);
-        Scope scope = word.sweeps() ? Scope.SWEEP : view.isByMark(word) ? Scope.byMark(revision) : Scope.LINE;
+        boolean isByMark = view.isByMark(word)
+                && resolution.earlier().stream().noneMatch(bid -> resolution.later().isEmpty() && bid.mark == word.mark && view.line(target.id).isDisplacedBy(bid));
+        Scope scope = word.sweeps() ? Scope.SWEEP : isByMark ? Scope.byMark(revision) : Scope.LINE;
         Money deposit = resolution.earlier().stream()
                 .findFirst()
                 .map(overridden -> deposit(word, instruction, overridden))

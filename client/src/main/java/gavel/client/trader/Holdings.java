@@ -177,7 +177,7 @@ final class Holdings {
         for (Word word : line) {
             if (!word.isVoided() && !word.hasFailed()) {
                 tops.add(word);
-                if (word.isProven() && !word.mayLapse()) {
+                if (LineView.settles(line, word) && !word.mayLapse()) {
                     break;
                 }
             }

@@ -91,7 +91,7 @@ final class Instruction {
 
     private static Word lastSealInPlace(View view, Word word) {
         return view.sealedOn(word.id)
-                .filter(other -> other.hasOriginOf(word) && other.sealedMark == word.sealedMark)
+                .filter(other -> other.hasOriginOf(word) && (other.sealedMark == word.sealedMark || other.name() == word.name()))
                 .max(view.order())
                 .orElse(word);
     }
@@ -133,7 +133,7 @@ final class Instruction {
                 .flatMap(it -> before(it, date)
                         .limit(1)
                         .filter(bid -> !bid.isWithdrawal()
-                                && it.ofBidUpTo(bid).stream().anyMatch(run.getLast()::hasWordsOf)))
+                                && isDoubled(bid)))
                 .toList();
         return bids.size() == 1 ? over(bids, date) : nothing(Fate.AMBIGUOUS);
     }
@@ -171,6 +171,11 @@ final class Instruction {
                                 .noneMatch(other -> other.mark == word.mark || other.hasWordsOf(first)));
     }
 
+    /** Whether the other bid has had the words that this one was placed with. */
+    private boolean isDoubled(Word bid) {
+        return placed().filter(first -> view.line(bid.id).ofBidUpTo(bid).stream().anyMatch(first::hasWordsOf)).isPresent();
+    }
+
     private boolean isRepeat() {
         return word.reaches(Reach.NOTHING)
                 && lines().flatMap(LineView::own).anyMatch(other -> !run.contains(other) && other.hasWordsOf(word));
@@ -184,7 +189,7 @@ final class Instruction {
         }
         List<Word> bids = (word.reaches(Reach.ITS_REFERENCE) ? lines() : Stream.of(line))
                 .flatMap(it -> before(it, date).limit(1))
-                .filter(bid -> !bid.isWithdrawal() && view.isOneBid(word, bid))
+                .filter(bid -> !bid.isWithdrawal() && (view.isOneBid(word, bid) || (bid.id.equals(word.id) && isDoubled(bid))))
                 .toList();
         return bids.size() > 1 && !word.isWithdrawal()
                 ? bids.stream().filter(bid -> bid.id.equals(word.id)).toList()

@@ -9,7 +9,9 @@ import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import java.util.Collections;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -33,7 +35,27 @@ final class LineView {
         this.view = view;
         this.id = id;
         this.words = withoutIdleSweeps(highestFirst);
-        this.firm = first(word -> view.counts(word) && word.isProven());
+        this.firm = first(word -> view.counts(word) && settles(words, word));
+    }
+
+    /**
+     * Whether the word has its receipt, and leaves nothing below it on the line standing. One that ends a bid by its mark does not,
+     * if that bid has no receipt and was to take another's place.
+     */
+    static boolean settles(List<Word> line, Word word) {
+        if (!word.isProven() || !word.endsOnlyItsBid()) {
+            return word.isProven();
+        }
+        Set<Long> ended = new HashSet<>();
+        for (Word below : line.subList(line.indexOf(word), line.size())) {
+            if (below.isProven() && below.listing.equals(word.listing)) {
+                if (!below.endsOnlyItsBid()) {
+                    return below.isWithdrawal() || ended.contains(below.mark);
+                }
+                ended.add(below.mark);
+            }
+        }
+        return true;
     }
 
     LineId id() {
@@ -97,6 +119,12 @@ final class LineView {
         return top().filter(word -> !word.isWithdrawal()).isPresent();
     }
 
+    /** Whether this bid, which has no receipt, is to take the place of another that stands. Its withdrawal must then end the line. */
+    boolean isDisplacedBy(Word bid) {
+        return !bid.isWithdrawal()
+                && firm.filter(other -> !other.isWithdrawal() && other.mark != bid.mark && downTo(other).contains(bid)).isPresent();
+    }
+
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
     boolean isLive() {
         return isWanted() || possibleBid().isPresent() || (isUntimed() && shown().isPresent()) || hasUnsharedChange();
@@ -127,7 +155,12 @@ final class LineView {
     Optional<Word> possibleBid() {
         return firm.map(this::downTo).orElse(words).stream()
                 .filter(word -> view.counts(word) && !word.hasFailed() && !word.isWithdrawal())
+                .filter(word -> above(word).noneMatch(later -> view.counts(later) && ends(later, word)))
                 .findFirst();
+    }
+
+    private boolean ends(Word later, Word bid) {
+        return later.mark == bid.mark ? later.isProven() : settles(words, later);
     }
 
     /** The words about the line's present bid. A withdrawn line may have been taken by a new one. */
@@ -183,9 +216,9 @@ final class LineView {
                         && (word.isWithdrawal() || possibleBid().isPresent());
     }
 
-    /** Whether it is the last word here, or on a line from which it has moved its bid. */
+    /** Whether it is the last word here, or on a line from which it has moved its bid, or the last to end a bid that stands. */
     private boolean isLastAnywhere(Word word) {
-        return top().equals(Optional.of(word))
+        return top().equals(Optional.of(word)) || (isDisplacedBy(word) && above(word).allMatch(Word::isProven))
                 || view.ofBid(word)
                         .anyMatch(other ->
                                 view.line(other.id).top().map(Word::source).equals(Optional.of(word)));
@@ -246,7 +279,7 @@ final class LineView {
             return all;
         }
         Word last = all.get(own);
-        boolean ended = last.isWithdrawal() && last.isProven() && !last.isUntimed() && view.counts(last);
+        boolean ended = last.isWithdrawal() && settles(all, last) && !last.isUntimed() && view.counts(last);
         return ended ? all.subList(own, all.size()) : all;
     }
 
@@ -264,7 +297,7 @@ final class LineView {
         // Nearest first. Any later word ends one that does not count, but only a proven word ends one that does.
         List<Word> above = words.subList(0, position).reversed();
         Optional<Word> ending = above.stream()
-                .filter(later -> !view.counts(word) || (view.counts(later) && later.isProven()))
+                .filter(later -> !view.counts(word) || (view.counts(later) && ends(later, word)))
                 .findFirst();
         if (view.counts(word) && word.hasFailed() && !word.wasCutOff()) {
             return word.excluded ? State.EXCLUDED : State.REFUSED;

@@ -188,7 +188,7 @@ final class Planner {
                             .formatted(line.id().lot()));
         }
         Scope scope = scope(line, ofItsBid, reach);
-        boolean isByMark = view.hasMarks() && amount.isEmpty() && mark != Entries.NO_MARK && scope.equals(Scope.LINE);
+        boolean isByMark = view.hasMarks() && amount.isEmpty() && mark != Entries.NO_MARK && scope.equals(Scope.LINE) && ofItsBid.filter(line::isDisplacedBy).isEmpty();
         boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
         Optional<Unread> unread = Optional.of(new Unread(timing.estimateNs(), reach, isSure ? 0 : twins))
                 .filter(_ -> !isSure || !timing.isDated());

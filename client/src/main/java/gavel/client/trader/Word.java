@@ -96,6 +96,10 @@ final class Word {
         return listing.lines().hasMarks() && Scope.isByMark(scope(), entry.isWithdrawal(0), sealedMark);
     }
 
+    boolean endsOnlyItsBid() {
+        return source.isPresent() || isByMark();
+    }
+
     /** Whether an entry that has yet to arrive can make it lapse. */
     boolean mayLapse() {
         return scope() instanceof Scope.Conditional && !isByMark();
