@@ -10,9 +10,12 @@ This entry is the client's half of the change that ends that. The tally's half i
 | with a reference | its hash, under the first listing that had the lot | machines agree on it, on either side of a postponement |
 | with none | a keyed hash of its first words, and a count among twins | one bid that two machines send stands once, whichever lines they choose |
 | a numbered row with none, on a line that has a bid | that bid's | it is a new price |
+| one on a free line, in a request that lacks line 1 | random | programs that keep to their own lines may ask the same |
 | a book's row with no reference or line | random | a hash or a kept mark would show which prices stayed |
 | the same, as a lot's only row after its only bid | that bid's | there is no other that it could be |
 | write-only, with none | random | the key must not be able to test guesses |
+
+A withdrawal goes by the mark alone if its bid has a reference, or if it had no read. Otherwise it [ends the line too](bugs/typescript-book-escapes-withdrawal.md).
 
 The marks without a reference have 24 leading zeros. A folder needs that to tell them from references whose text is elsewhere, and validators could always see which bids had none.
 
@@ -26,7 +29,7 @@ So the folder's format has not changed, and the unsent words of 4.0.0 are read a
 | it applies | `Dating` seals it with that date, over the bid that had its mark then |
 | it is superseded | nothing |
 | it has lapsed | nothing, and every list says so until the trader gives another instruction |
-| it is ambiguous | the same |
+| it is ambiguous | the same, and lists exit with 1 |
 
 A lot's instructions are resolved in the order in which the folder stored them, each on a view that has the last one's entries. Commands, resends and new listings all come here.
 This deleted `strays`, `succeeds`, the table of what each kind of word overrides, and the rule by which a new bid did the work of the withdrawal before it.
@@ -43,7 +46,7 @@ The book does not look in the last second, and commits if that read fails. Marks
 
 ## Auctions that 4.0.0 listed
 
-They get the same entries, with three differences. A new single bid with no reference has no mark, so that a machine with 4.0.0 knows a repeat of it. A further bid waits for a read, and its changes carry a guard.
+They get the same entries, with three differences. A new single bid with no reference has no mark, so that a machine with 4.0.0 knows a repeat of it. Every further bid waits for a read, as one with a reference does anywhere, and its changes carry a guard.
 And since a withdrawal ends only its line there, it is sealed again over each bid that has its mark. The paper tests of two machines, dating and order run under both rules.
 
 ## What no design can do

@@ -10,7 +10,6 @@ const vectors = JSON.parse(
 );
 const cluster = new Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
 const ROW = { lot: 0, amountCents: 190n, depositCents: 500n };
-const FAILS = { todo: "it is expected to fail" };
 
 const markOf = (entry: Entry) => headerOf(entry).mark;
 const newSealer = () => {
@@ -18,7 +17,7 @@ const newSealer = () => {
   return new Sealer(cluster, vectors.auction, "hydro", hexToBytes(vectors.seed), { passedMs: () => timeMs++ });
 };
 
-test("a line does not keep a reference that another row takes", FAILS, () => {
+test("a line does not keep a reference that another row takes", () => {
   const sealer = newSealer();
   sealer.bid({ ...ROW, line: 1, reference: "base" });
   const { members } = sealer.book([
@@ -28,7 +27,7 @@ test("a line does not keep a reference that another row takes", FAILS, () => {
   assert.equal(new Set(members.map(markOf)).size, 2);
 });
 
-test("a line does not keep a reference that has moved", FAILS, () => {
+test("a line does not keep a reference that has moved", () => {
   const sealer = newSealer();
   sealer.bid({ ...ROW, line: 1, reference: "base" });
   const other = newSealer();
@@ -38,7 +37,7 @@ test("a line does not keep a reference that has moved", FAILS, () => {
   assert.notEqual(markOf(sealer.bid({ ...ROW, line: 1 })), markOf(moved));
 });
 
-test("a book's only row on a lot is the only bid that it has seen there", FAILS, () => {
+test("a book's only row on a lot is the only bid that it has seen there", () => {
   const sealer = newSealer();
   const named = newSealer().bid({ ...ROW, line: 1, reference: "base" });
   // As the command line marks a bid with no reference.

@@ -39,6 +39,8 @@ const PADDING = new Uint8Array(16);
 const NO_MESSAGE = new Uint8Array(PROOF_AT - BODY_AT);
 
 const LINE_BYTES = 16;
+/** How the mark of a bid with no reference begins. */
+const UNNAMED = "000000";
 
 /** Entries that this program has sealed, and that no validator may hold. One that was read back may have been sent before. */
 export const untaken = new WeakSet<Entry>();
@@ -106,8 +108,8 @@ export class Sealer {
   private readonly plain = new Map<Hex, Place>();
   /** The highest revision that it has sealed or seen on each line and lot, and of the sweeps of each lot and of all. */
   private readonly revisions = new Map<string, number>();
-  /** By line, the mark of the bid that has that revision. */
-  private readonly marks = new Map<string, Hex>();
+  /** By line, what has that revision. */
+  private readonly lasts = new Map<string, Noted>();
   /** By mark, where it has sealed or seen that at the highest revision. */
   private readonly marked = new Map<Hex, Noted>();
   private listings: ListedLots[] = [];
@@ -167,14 +169,15 @@ export class Sealer {
   /** A set that ends every other bid of the account, seen or not. A lot's bids take lines from 1, unless they name their own. */
   book(bids: (Omit<Member, "line"> & { line?: Line })[], random: Random = randomBytes): SealedSet {
     const counts = new Map<number, number>();
+    const sole = this.soleLots(bids);
     const members = bids.map((bid) => {
       const number = 1 + (counts.get(bid.lot) ?? 0);
       counts.set(bid.lot, number);
-      // A row's position does not make it the bid that was there.
+      // A row's position does not make it the bid that was there, unless each is its lot's only one.
       return {
         ...bid,
         line: bid.line ?? number,
-        reference: bid.reference ?? (bid.line === undefined ? "" : undefined),
+        reference: bid.reference ?? (bid.line === undefined && !sole.has(bid.lot) ? "" : undefined),
       };
     });
     // A commit needs a member.
@@ -186,10 +189,29 @@ export class Sealer {
     );
   }
 
+  /** The lots with one of these rows, and one known bid, which is on line 1 and has no reference. */
+  private soleLots(rows: { lot: number }[]): Set<number> {
+    const lots = new Set<number>();
+    const crowded = new Set<number>();
+    for (const { lot } of rows) {
+      (lots.has(lot) ? crowded : lots).add(lot);
+    }
+    for (const last of this.lasts.values()) {
+      if (last.line !== 1 && !last.withdrawal && !this.isSwept(last)) {
+        crowded.add(last.lot);
+      }
+    }
+    return new Set([...lots].filter((lot) => !crowded.has(lot) && this.markOn({ lot, line: 1 }).startsWith(UNNAMED)));
+  }
+
   private sealSet(bids: Member[], withdrawals: (Place | Entry)[], sweeps: boolean, random: Random): SealedSet {
+    const given = new Set(bids.flatMap(({ lot, reference }) => (reference ? [this.mark(lot, reference)] : [])));
+    // With no mark, a bid would still take the reference that another row moves off its line.
+    const apart = <P extends { mark: Hex }>(place: P): P =>
+      given.has(place.mark) ? { ...place, mark: `${UNNAMED}${bytesToHex(random(4))}01` } : place;
     const values = [
       ...bids.map((bid) => ({
-        ...this.placeOf(bid),
+        ...(bid.reference ? this.placeOf(bid) : apart(this.placeOf(bid))),
         withdrawal: false,
         depositCents: bid.depositCents,
         message: messageOf(bid),
@@ -259,7 +281,7 @@ export class Sealer {
   ): void {
     const id = lineId({ lot, line });
     if (names.includes(id) && revision >= (this.revisions.get(id) ?? 0)) {
-      this.marks.set(id, withdrawal ? NO_MARK : mark);
+      this.lasts.set(id, { lot, line, revision, mark, withdrawal });
     }
     if (names.includes(id) && revision >= (this.marked.get(mark)?.revision ?? 0)) {
       this.marked.set(mark, { lot, line, revision, mark, withdrawal });
@@ -336,9 +358,13 @@ export class Sealer {
 
   /** That of the bid which the line is known to have. */
   private markOn(place: Place): Hex {
-    const revision = (name: string) => this.revisions.get(name) ?? 0;
-    const isSwept = Math.max(revision("sweep"), revision(`sweep ${place.lot}`)) > revision(lineId(place));
-    return isSwept ? NO_MARK : (this.marks.get(lineId(place)) ?? NO_MARK);
+    const last = this.lasts.get(lineId(place));
+    const hasMoved = last && (this.marked.get(last.mark)?.revision ?? 0) > last.revision;
+    return !last || last.withdrawal || hasMoved || this.isSwept(last) ? NO_MARK : last.mark;
+  }
+
+  private isSwept({ lot, revision }: Noted): boolean {
+    return ["sweep", `sweep ${lot}`].some((name) => (this.revisions.get(name) ?? 0) > revision);
   }
 
   private nextRevision(place: Place, above = lineId(place)): number {

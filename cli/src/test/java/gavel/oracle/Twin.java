@@ -88,11 +88,18 @@ final class Twin {
     /** A keyed hash chooses which of a file's unnamed rows takes line 1, so which line such a row has only looks random. */
     private static boolean picksAShuffledRow(List<Played> run, int step) {
         Predicate<Row> isUnnamed = row -> row.reference().isEmpty() && row.line() == 0;
-        boolean places = run.get(step).step() instanceof Step.Command command && command.verb().places();
-        return rows(run.get(step)).anyMatch(row -> run.subList(0, step).stream()
-                .filter(earlier -> earlier.step() instanceof Step.Command file && file.verb().places())
-                .map(earlier -> rows(earlier).filter(isUnnamed).filter(it -> it.lot().equals(row.lot())).map(Row::ask).toList())
-                .anyMatch(asks -> asks.size() > 1 && asks.contains(places ? row.ask() : row.slotOf())));
+        boolean places = run.get(step).step() instanceof Step.Command command
+                && command.verb().places();
+        return rows(run.get(step))
+                .anyMatch(row -> run.subList(0, step).stream()
+                        .filter(earlier -> earlier.step() instanceof Step.Command file
+                                && file.verb().places())
+                        .map(earlier -> rows(earlier)
+                                .filter(isUnnamed)
+                                .filter(it -> it.lot().equals(row.lot()))
+                                .map(Row::ask)
+                                .toList())
+                        .anyMatch(asks -> asks.size() > 1 && asks.contains(places ? row.ask() : row.slotOf())));
     }
 
     /** For each row of a step and each row up to the last step, whether they have the same amount. */

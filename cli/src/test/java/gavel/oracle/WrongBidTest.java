@@ -132,6 +132,39 @@ class WrongBidTest {
     }
 
     @Test
+    void aLinesWithdrawalIsSentThoughAnotherBidsLiesAboveIt() {
+        check("""
+                other> list
+                main> place north 30
+                main outage> withdraw north #1
+                other file unread> withdraw north b
+                main> resend
+                stands nothing
+                """);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"add north 50 a", "place north 50 a #2"})
+    void twoBidsWithNoReadDoNotShareAReference(String second) {
+        check("""
+                main unread> place north 30 a
+                other unread> %s
+                """.formatted(second));
+    }
+
+    @Test
+    void aProgramsLatePriceDoesNotUndoAWithdrawalBySlot() {
+        check("""
+                main> place north 30
+                other sealer held> withdraw north
+                other sealer held> place north 90 #1
+                main> withdraw north @30
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
     void aNumberedRowDoesNotDoubleAReference() {
         check("""
                 main> place north 40 a

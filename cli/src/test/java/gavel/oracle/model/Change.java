@@ -16,8 +16,10 @@ record Change(Given given, Row row) {
     Stream<Lot> outcomes(Lot lot) {
         List<Bid> fitting = lot.such(this::fits);
         boolean ambiguous = fitting.stream().filter(bid -> !given.mayMiss(bid)).count() > 1;
-        Stream<Lot> lapsed = Stream.of(lot)
-                .filter(_ -> fitting.size() != 1 && (!given.isConfirmed() || (withdraws() && fitting.isEmpty())));
+        // The answer of a command that overlaps the next may confirm what that one has brought about.
+        boolean mayFail = !given.isConfirmed() || given.command().fault().overlapsNext();
+        Stream<Lot> lapsed =
+                Stream.of(lot).filter(_ -> fitting.size() != 1 && (mayFail || (withdraws() && fitting.isEmpty())));
         if (ambiguous) {
             return lapsed;
         }
@@ -45,7 +47,13 @@ record Change(Given given, Row row) {
                         .plus(given.repriced(bid, row)));
         Stream<Lot> lapsed = Stream.of(lot)
                 .filter(_ -> (heirs.isEmpty() || row.line() > 0) && (withdraws() || !given.isConfirmed()));
-        return Stream.of(heirs.stream().map(heir -> change(lot, heir)), revived, lapsed)
+        // "If the bid has no reference, that also stops whatever is on its way to its line."
+        Stream<Lot> cleared = Stream.of(ended)
+                .filter(bid -> withdraws()
+                        && bid.is(Bid.Trait.UNSEEN)
+                        && bid.reference().isEmpty())
+                .map(bid -> lot.end(bid::sharesLine, given.unseen()));
+        return Stream.of(heirs.stream().map(heir -> change(lot, heir)), revived, lapsed, cleared)
                 .flatMap(Function.identity());
     }
 

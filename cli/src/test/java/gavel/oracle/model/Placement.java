@@ -26,10 +26,16 @@ record Placement(Given given, Row row) {
     Stream<Lot> outcomes(Lot lot) {
         List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
         List<Bid> past = lot.past().stream().filter(bid -> bid.hasWordsOf(row)).toList();
-        boolean isMeantAsADouble = given.command().verb() == Step.Verb.ADD && row.reference().isEmpty();
-// A program that numbers its lines may give two of them one price, or go back to a price.
+        boolean isMeantAsADouble =
+                (given.command().verb() == Step.Verb.ADD || given.command().via() == Step.Via.SEALER)
+                        && row.reference().isEmpty();
+        // A program that numbers its lines may give two of them one price, or go back to a price.
         boolean mayBeNew = row.line() > 0
-                ? same.stream().allMatch(bid -> (bid.is(Bid.Trait.NUMBERED) || isMeantAsADouble) && !isOnItsLine(bid))
+                ? same.stream()
+                        .allMatch(bid -> (bid.is(Bid.Trait.NUMBERED)
+                                        || isMeantAsADouble
+                                        || (row.line() > 1 && given.mayMiss(bid)))
+                                && !isOnItsLine(bid))
                 : same.stream().allMatch(this::mayDouble)
                         && (!same.isEmpty() || past.stream().allMatch(given::mayMiss));
         boolean mayBePassedOver = past.stream().anyMatch(bid -> !given.isConfirmed() || given.mayMiss(bid));
@@ -43,21 +49,26 @@ record Placement(Given given, Row row) {
 
     /** A repeat that places a waiting bid again, unaware of its change, accepts the new terms for that bid. */
     private Stream<Lot> passOver(Lot lot, List<Bid> past) {
-        Stream<Lot> placed = lot.such(bid -> bid.is(Bid.Trait.WAITING) && past.stream().anyMatch(old -> given.mayMiss(old) && old.line() == bid.line())).stream()
+        Stream<Lot> placed = lot
+                .such(bid -> bid.is(Bid.Trait.WAITING)
+                        && past.stream().anyMatch(old -> given.mayMiss(old) && old.line() == bid.line()))
+                .stream()
                 .map(bid -> lot.map(it -> it.equals(bid) ? it.with(Bid.Trait.WAITING, false) : it, it -> it));
         return Stream.concat(Stream.of(lot), placed);
     }
 
-    /** {@code --allow unread} accepts a repeat until there is a read. A bid that has come to these words unseen is another bid. */
+    /** {@code --allow unread} accepts a repeat until there is a read. A bid that has come to these words unseen is another bid, and so may one be that a program has numbered. */
     private boolean mayDouble(Bid same) {
-        return (given.isBlind() && !given.isConfirmed()) || (same.is(Bid.Trait.REPRICED) && given.mayMiss(same));
+        return (given.isBlind() && !given.isConfirmed())
+                || ((same.is(Bid.Trait.REPRICED) || (same.is(Bid.Trait.NUMBERED) && same.line() > 1))
+                        && given.mayMiss(same));
     }
 
     /** In an outage, "a new bid gives way to whatever another machine had put on its line". */
     private Stream<Lot> giveWay(Lot lot) {
         return given.bidsOf(row, row.reference())
                 .filter(_ -> given.isBlind() && !given.isConfirmed() && given.followsOtherMachine())
-                .map(bid -> lot.plus(bid).minus(bid, true));
+                .map(bid -> lot.plus(bid).end(bid::equals, true));
     }
 
     /** The bid stays one bid. It moves only to a line that the trader chose, or if the first copy could not be seen. */
@@ -104,6 +115,7 @@ record Placement(Given given, Row row) {
     /** A file may list the other bid by words that it once had, or correct a waiting one in another row. */
     private boolean mayJoin(Lot lot, Bid bid, Bid other) {
         return !needsConsent(lot, other)
+                || (row.line() > 0 && lot.ended().stream().anyMatch(this::isOnItsLine))
                 || (given.command().on(row.lot()).size() > 1
                         && (other.is(Bid.Trait.WAITING) || lot.past().stream().anyMatch(this::isListed)))
                 || (given.mayMiss(other) && !(bid.is(Bid.Trait.SOLE) && other.is(Bid.Trait.SOLE)));

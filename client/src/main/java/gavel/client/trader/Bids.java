@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * One account's bids in one auction, from whichever machine, with those that wait in its cancelled listings. Every entry is
@@ -286,8 +287,12 @@ public final class Bids {
                         .toList(),
                 view.earlier(),
                 auction.exposure(view),
-                auction.caveats(view, reading, new Unordered(view).warnings(), notes)
-                        .orInDoubt(pendingBook(view))));
+                auction.caveats(view, reading, warnings(view), notes).orInDoubt(pendingBook(view))));
+    }
+
+    private static List<String> warnings(View view) {
+        return Stream.concat(new Unordered(view).warnings().stream(), new Unfinished(view).alerts())
+                .toList();
     }
 
     private Optional<String> pendingBook(View view) {

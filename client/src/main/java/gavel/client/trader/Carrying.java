@@ -158,10 +158,12 @@ final class Carrying {
         }
         // An end from elsewhere is copied as a withdrawal of this line's bid.
         Word named = word.id.equals(line.id()) ? word : line.own().findFirst().orElse(word);
+        // With its mark it could end a bid that its original has left standing.
+        boolean keepsMark = !view.sharesMark(named) || (named.equals(word) && view.isByMark(word));
         planner.copy(new Draft(
                 line.id(),
                 Revision.copyOf(word.precedence.revision()),
-                named.mark,
+                keepsMark ? named.mark : Entries.NO_MARK,
                 word.amount,
                 deposit(word),
                 view.reference(named),

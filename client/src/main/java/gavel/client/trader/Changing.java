@@ -153,9 +153,8 @@ final class Changing {
                 : Reach.ITS_BID;
     }
 
-    /** Only a program that seals for itself, or release 4.0.0, gives two bids one reference. */
     private boolean sharesMark(Word bid) {
-        return view.isWanted(bid) && view.ofBid(bid).anyMatch(other -> !other.equals(bid) && view.isWanted(other));
+        return view.isWanted(bid) && view.sharesMark(bid);
     }
 
     /** Whether the name is only the old slot of a step that may live on as any row of a book. */

@@ -156,7 +156,10 @@ final class Dating {
         };
         Revision revision = new Revision(date);
         boolean isByMark = view.isByMark(word)
-                && resolution.earlier().stream().noneMatch(bid -> resolution.later().isEmpty() && bid.mark == word.mark && view.line(target.id).isDisplacedBy(bid));
+                && resolution.earlier().stream()
+                        .noneMatch(bid -> resolution.later().isEmpty()
+                                && bid.mark == word.mark
+                                && view.line(target.id).goesWith(bid));
         Scope scope = word.sweeps() ? Scope.SWEEP : isByMark ? Scope.byMark(revision) : Scope.LINE;
         Money deposit = resolution.earlier().stream()
                 .findFirst()

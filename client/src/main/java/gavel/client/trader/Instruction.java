@@ -91,7 +91,8 @@ final class Instruction {
 
     private static Word lastSealInPlace(View view, Word word) {
         return view.sealedOn(word.id)
-                .filter(other -> other.hasOriginOf(word) && (other.sealedMark == word.sealedMark || other.name() == word.name()))
+                .filter(other ->
+                        other.hasOriginOf(word) && (other.sealedMark == word.sealedMark || other.name() == word.name()))
                 .max(view.order())
                 .orElse(word);
     }
@@ -130,10 +131,7 @@ final class Instruction {
             return asChange(date);
         }
         List<Word> bids = view.on(word.id.lot()).stream()
-                .flatMap(it -> before(it, date)
-                        .limit(1)
-                        .filter(bid -> !bid.isWithdrawal()
-                                && isDoubled(bid)))
+                .flatMap(it -> before(it, date).limit(1).filter(bid -> !bid.isWithdrawal() && isDoubled(bid)))
                 .toList();
         return bids.size() == 1 ? over(bids, date) : nothing(Fate.AMBIGUOUS);
     }
@@ -154,7 +152,12 @@ final class Instruction {
                 && before(line, date).limit(1).allMatch(Word::isWithdrawal)) {
             return over(List.of(word), date);
         }
-        return nothing(isDecided(date) ? Fate.SUPERSEDED : isAmbiguous ? Fate.AMBIGUOUS : Fate.LAPSED);
+        if (isAmbiguous) {
+            boolean isMoot =
+                    isClarified(date) || view.on(word.id.lot()).stream().noneMatch(LineView::isWanted);
+            return nothing(isMoot ? Fate.SUPERSEDED : Fate.AMBIGUOUS);
+        }
+        return nothing(isDecided(date) ? Fate.SUPERSEDED : Fate.LAPSED);
     }
 
     /** A new bid gives way to another machine's on its line, and does not bring back one that it repeats. */
@@ -173,7 +176,9 @@ final class Instruction {
 
     /** Whether the other bid has had the words that this one was placed with. */
     private boolean isDoubled(Word bid) {
-        return placed().filter(first -> view.line(bid.id).ofBidUpTo(bid).stream().anyMatch(first::hasWordsOf)).isPresent();
+        return placed().filter(
+                        first -> view.line(bid.id).ofBidUpTo(bid).stream().anyMatch(first::hasWordsOf))
+                .isPresent();
     }
 
     private boolean isRepeat() {
@@ -189,36 +194,44 @@ final class Instruction {
         }
         List<Word> bids = (word.reaches(Reach.ITS_REFERENCE) ? lines() : Stream.of(line))
                 .flatMap(it -> before(it, date).limit(1))
-                .filter(bid -> !bid.isWithdrawal() && (view.isOneBid(word, bid) || (bid.id.equals(word.id) && isDoubled(bid))))
+                .filter(bid ->
+                        !bid.isWithdrawal() && (view.isOneBid(word, bid) || (bid.id.equals(word.id) && isDoubled(bid))))
                 .toList();
         return bids.size() > 1 && !word.isWithdrawal()
                 ? bids.stream().filter(bid -> bid.id.equals(word.id)).toList()
                 : bids;
     }
 
-    /** It goes by marks alone. To follow a step whose amount is unchanged would show validators that it is. */
+    /** Whether its bid may live on as a row with no reference. It goes by marks alone. To follow a step whose amount is unchanged would show validators that it is. */
     private boolean isLostInABook(long date) {
         List<Word> before = before(line, date).toList();
         int at = (int)
                 before.stream().takeWhile(other -> other.mark != word.mark).count();
-        return !word.isNamed()
-                && at > 0
-                && at < before.size()
-                && before.get(at - 1).isInSet()
-                && !before.get(at).isWithdrawal()
-                && !before.get(at).isUntimed()
-                && view.on(word.id.lot()).stream()
-                        .anyMatch(it -> before(it, date).limit(1).anyMatch(bid -> !bid.isWithdrawal()));
+        if (at == 0
+                || at == before.size()
+                || before.get(at).isWithdrawal()
+                || before.get(at).isUntimed()) {
+            return false;
+        }
+        return word.isNamed()
+                ? before.subList(0, at).stream().noneMatch(other -> other.isWithdrawal() || other.isNamed())
+                : before.get(at - 1).isInSet()
+                        && view.on(word.id.lot()).stream()
+                                .anyMatch(it -> before(it, date).limit(1).anyMatch(bid -> !bid.isWithdrawal()));
     }
 
-    /** Whether the trader has since said what it wants in this one's place. */
+    /** Whether the trader has since said what it wants on its line, or of its bid. */
     private boolean isDecided(long date) {
-        Stream<Word> unnamed = view.on(word.id.lot()).stream()
-                .flatMap(other -> other.top().stream())
-                .filter(top -> !word.isNamed() && !top.isNamed() && !top.isUntimed());
-        return Stream.of(lines().flatMap(it -> it.highest().stream()), view.sealedOn(word.id), unnamed)
-                .flatMap(words -> words)
+        return Stream.concat(lines().flatMap(it -> it.highest().stream()), view.sealedOn(word.id))
                 .anyMatch(other -> isLater(other, date));
+    }
+
+    /** Whether the whole lot has since been set, or this folder has given such an instruction again for a bid that it saw. */
+    private boolean isClarified(long date) {
+        Stream<Word> again = view.wordsOn(word.id.lot())
+                .filter(other -> isFromThisFolder(other) && !other.isUntimed() && !other.isNamed())
+                .filter(other -> other.isWithdrawal() || !word.isWithdrawal());
+        return Stream.concat(view.floor(word.id.lot()).stream(), again).anyMatch(other -> isLater(other, date));
     }
 
     /** An entry for a bid's line overrides all that is there, so it is not sealed where a later word is. */
@@ -267,7 +280,9 @@ final class Instruction {
     }
 
     private Stream<Word> after(LineView on, long date) {
-        return others(on).takeWhile(other -> isLater(other, date));
+        return others(on)
+                .takeWhile(other -> isLater(other, date))
+                .filter(other -> !other.endsOnlyItsBid() || other.mark == word.mark);
     }
 
     private Stream<Word> others(LineView on) {

@@ -261,7 +261,10 @@ final class LineIndex {
                 (change, other) -> !isCopy(change, other) && binds.test(change, other));
     }
 
+    /** As in a book, a mark did nothing beyond its line in a listing whose marks named no bids. */
     private static Said<Word> said(Word word) {
+        boolean isInert =
+                !word.listing.lines().hasMarks() && !Scope.isByMark(word.scope(), word.isWithdrawal(), word.sealedMark);
         return new Said<>(
                 word,
                 word.id.line(),
@@ -269,7 +272,7 @@ final class LineIndex {
                 word.isWithdrawal(),
                 word.sealedMark,
                 word.scope(),
-                word.isInABook());
+                word.isInABook() || isInert);
     }
 
     /** A copy for a new listing does not lapse for its original. */

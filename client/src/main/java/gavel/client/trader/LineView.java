@@ -8,8 +8,9 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import java.util.Collections;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -119,10 +120,18 @@ final class LineView {
         return top().filter(word -> !word.isWithdrawal()).isPresent();
     }
 
-    /** Whether this bid, which has no receipt, is to take the place of another that stands. Its withdrawal must then end the line. */
-    boolean isDisplacedBy(Word bid) {
-        return !bid.isWithdrawal()
-                && firm.filter(other -> !other.isWithdrawal() && other.mark != bid.mark && downTo(other).contains(bid)).isPresent();
+    /**
+     * Whether a withdrawal of this bid, the line's last, is to end the whole line and not only its mark. The bid may have yet to take another's
+     * place, or be known to the tally by its line alone. Or a program may have a new price for it on its way, with no mark.
+     */
+    boolean goesWith(Word bid) {
+        boolean displaces = firm.filter(other -> !other.isWithdrawal() && other.mark != bid.mark)
+                .isPresent();
+        boolean mayBeInABook = view.staged().getOrDefault(id.lot(), Map.of()).containsKey(id.line());
+        return first(word -> !word.endsOnlyItsBid())
+                        .filter(last -> !last.isWithdrawal())
+                        .equals(Optional.of(bid))
+                && (displaces || bid.sealedMark == Entries.NO_MARK || !(bid.isNamed() || mayBeInABook));
     }
 
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
@@ -216,12 +225,22 @@ final class LineView {
                         && (word.isWithdrawal() || possibleBid().isPresent());
     }
 
-    /** Whether it is the last word here, or on a line from which it has moved its bid, or the last to end a bid that stands. */
+    /** Whether it is the last word here, or on a line from which it has moved its bid. */
     private boolean isLastAnywhere(Word word) {
-        return top().equals(Optional.of(word)) || (isDisplacedBy(word) && above(word).allMatch(Word::isProven))
+        return top().equals(Optional.of(word))
+                || isOnlyUnderOthersEnds(word)
                 || view.ofBid(word)
                         .anyMatch(other ->
                                 view.line(other.id).top().map(Word::source).equals(Optional.of(word)));
+    }
+
+    /** Whether all that lies above it leaves its work undone, which is to end what is below it. */
+    private boolean isOnlyUnderOthersEnds(Word word) {
+        boolean endsAnother = firm.filter(
+                        bid -> !bid.isWithdrawal() && downTo(bid).contains(word))
+                .isPresent();
+        return (endsAnother || (word.isWithdrawal() && words.contains(word)))
+                && above(word).allMatch(end -> end.endsOnlyItsBid() && (end.isProven() || word.isWithdrawal()));
     }
 
     /** Any bid on this line, as the trader is shown it. */

@@ -75,6 +75,11 @@ final class Placing {
         private final Map<Long, Word> wantedByMark = new HashMap<>();
         private final Set<Said> takenBack = new HashSet<>();
         private boolean unreadableTakenBack;
+        private boolean namesLineOne;
+
+        // A new bid that took these from a void one would show that it has the same amount.
+        private final Set<Long> voidMarks = new HashSet<>();
+        private final Set<Line> voidLines = new HashSet<>();
 
         /** The rows with no reference of a book whose commit may yet come. A bid with the words of one is that bid. */
         private final Map<Optional<Ask>, Deque<Word>> staged;
@@ -114,6 +119,8 @@ final class Placing {
                             .filter(Word::isWithdrawal)
                             .isPresent());
             for (LineView line : view.voidOn(lot)) {
+                voidLines.add(line.id().line());
+                line.own().forEach(word -> voidMarks.add(word.mark));
                 List<Word> words = line.all().stream()
                         .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())
                         .toList();
@@ -135,6 +142,7 @@ final class Placing {
         }
 
         void place(List<Integer> rows) {
+            namesLineOne = rows.stream().anyMatch(row -> wishes.get(row).line().equals(Line.FIRST.toString()));
             List<Integer> left = new ArrayList<>();
             OtherLines others =
                     new OtherLines(view, lot, rows.stream().map(wishes::get).toList());
@@ -365,17 +373,20 @@ final class Placing {
             while (true) {
                 int twin = nextTwin.merge(twins(wish), 1, Integer::sum) - 1;
                 Line line = view.furtherLine(wish, twin);
-                if (taken.add(line)) {
+                if (!(view.hasMarks() && voidLines.contains(line)) && taken.add(line)) {
                     return line;
                 }
             }
         }
 
-        /** Machines that are given the same words agree on it, so the bid stands once whichever lines they give it. */
+        /**
+         * Machines that are given the same words agree on it, so the bid stands once whichever lines they give it. But programs that
+         * keep to their own lines may each ask the same, and only one of them has line 1.
+         */
         private long newMark(Wish wish) {
             if (!wish.reference().isEmpty() || !view.hasMarks()) {
                 return planner.mark(lot, wish.reference());
-            } else if (planner.setting.writeOnly()) {
+            } else if (planner.setting.writeOnly() || (!wish.line().isEmpty() && !namesLineOne)) {
                 return Planner.randomMark();
             }
             Deque<Word> rows = staged.getOrDefault(Optional.of(wish.ask()), new ArrayDeque<>());
@@ -385,7 +396,7 @@ final class Placing {
             while (true) {
                 int twin = nextMark.merge(twins(wish), 1, Integer::sum) - 1;
                 long mark = view.unnamedMark(wish, twin);
-                if (view.lastWith(lot, mark).isEmpty()) {
+                if (view.lastWith(lot, mark).isEmpty() && !voidMarks.contains(mark)) {
                     return mark;
                 }
             }

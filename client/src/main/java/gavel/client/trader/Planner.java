@@ -188,13 +188,17 @@ final class Planner {
                             .formatted(line.id().lot()));
         }
         Scope scope = scope(line, ofItsBid, reach);
-        boolean isByMark = view.hasMarks() && amount.isEmpty() && mark != Entries.NO_MARK && scope.equals(Scope.LINE) && ofItsBid.filter(line::isDisplacedBy).isEmpty();
+        boolean isByMark = view.hasMarks()
+                && amount.isEmpty()
+                && mark != Entries.NO_MARK
+                && scope.equals(Scope.LINE)
+                && ofItsBid.filter(bid -> timing.read() && line.goesWith(bid)).isEmpty();
         boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
         Optional<Unread> unread = Optional.of(new Unread(timing.estimateNs(), reach, isSure ? 0 : twins))
                 .filter(_ -> !isSure || !timing.isDated());
         Revision least = isSure || isByMark || scope instanceof Scope.Conditional
                 ? timing.revision()
-                : new Revision(Revision.LEAST);
+                : undated(line.id().line());
         Revision revision = above(byOrder.getOrDefault(Timing.Order.EARLIER, List.of()).stream(), least);
         said.add(line.id());
         if (!view.hasMarks()
@@ -215,6 +219,11 @@ final class Planner {
                         new Origin(timing.given(), unread),
                         isByMark ? Scope.byMark(revision) : scope,
                         Optional.empty()));
+    }
+
+    /** It is below every date. Numbered lines differ in it, since a mark ends only a bid with a lower revision. */
+    private static Revision undated(Line line) {
+        return new Revision(Revision.LEAST + (line.number().orElse(1) - 1) % Revision.LEAST);
     }
 
     /** A change with no read takes its earliest date at once, and leaves it to the tally whether its bid is still there. */

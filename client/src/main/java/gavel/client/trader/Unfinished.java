@@ -6,33 +6,48 @@ import java.util.stream.Stream;
 
 /** What a list says of this folder's instructions that none of its bids shows, until they count or the trader has given others. */
 record Unfinished(View view) {
+    private static final String AMBIGUOUS =
+            "a book had set other bids there, and with no reference nothing says which of them you mean: give it again for one of those, or set a book";
+
     Stream<String> notes() {
-        return Stream.concat(lapsed(), withdrawals()).distinct();
+        Stream<String> lapsed = undated().flatMap(word -> whyLapsed(word).map(why -> told(word, why)).stream());
+        return Stream.concat(lapsed, withdrawals()).distinct();
     }
 
-    private Stream<String> lapsed() {
-        Stream<Word> undated = view.untimed()
+    /** Where a bid may stand that the trader meant to change, and only the trader can say which. */
+    Stream<String> alerts() {
+        // An earlier book may have come only after a withdrawal.
+        Stream<Word> dated = view.lots()
+                .flatMap(view::wideWithdrawals)
+                .filter(word -> view.turn(word) > 0 && !view.isVoid(word))
+                .filter(word -> !word.sweeps() && !word.isUntimed() && !view.hasHeir(word));
+        return Stream.concat(undated(), dated)
+                .filter(word -> view.isOpen() && fate(word) == Instruction.Fate.AMBIGUOUS)
+                .map(word -> told(word, AMBIGUOUS))
+                .distinct();
+    }
+
+    private Stream<Word> undated() {
+        return view.untimed()
                 .filter(word -> view.isOpen()
                         ? Instruction.isOpen(view, word)
                         : view.hasLapsed(word) && !Instruction.hasOtherSeals(view, word));
-        // An earlier book may have come only after a step's withdrawal.
-        Stream<Word> ofSteps = view.lots()
-                .flatMap(view::wideWithdrawals)
-                .filter(word -> view.isOpen() && view.turn(word) > 0 && !view.isVoid(word))
-                .filter(word -> word.hasUnnamedMark() && !word.sweeps() && !word.isUntimed() && !view.hasHeir(word));
-        return Stream.concat(undated, ofSteps)
-                .flatMap(word -> whyLapsed(word).stream()
-                        .map(why -> "your %s on %s does not count, since %s"
-                                .formatted(word.reaches(Reach.NOTHING) ? "new bid" : "change", word.id.lot(), why)));
+    }
+
+    private Instruction.Fate fate(Word word) {
+        long latest = Instruction.estimate(word).orElse(word.isUntimed() ? Long.MAX_VALUE : word.precedence.revision());
+        return new Instruction(view, word).resolve(latest).fate();
+    }
+
+    private static String told(Word word, String why) {
+        return "your %s on %s does not count, since %s"
+                .formatted(word.reaches(Reach.NOTHING) ? "new bid" : "change", word.id.lot(), why);
     }
 
     private Optional<String> whyLapsed(Word word) {
-        long latest = Instruction.estimate(word).orElse(word.isUntimed() ? Long.MAX_VALUE : word.precedence.revision());
-        return switch (new Instruction(view, word).resolve(latest).fate()) {
+        return switch (fate(word)) {
             case SUPERSEDED -> Optional.empty();
-            case AMBIGUOUS ->
-                Optional.of(
-                        "a book had set other bids there, and with no reference nothing says which of them you mean");
+            case AMBIGUOUS -> Optional.of(AMBIGUOUS).filter(_ -> !view.isOpen());
             case LAPSED ->
                 Optional.of(
                         word.reaches(Reach.NOTHING)

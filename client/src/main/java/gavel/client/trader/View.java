@@ -372,6 +372,11 @@ final class View {
                 .filter(other -> !isVoid(other));
     }
 
+    /** Whether a bid on another line has its mark, as after a move, or where 4.0.0 gave two bids one reference. */
+    boolean sharesMark(Word word) {
+        return ofBid(word).anyMatch(other -> !other.id.equals(word.id) && isWanted(other));
+    }
+
     boolean isOneBid(Word word, Word other) {
         return word.mark == other.mark || marksOf(word).contains(other.mark);
     }

@@ -163,9 +163,9 @@ final class Word {
         return origin().unread().filter(unread -> unread.reach() == reach).isPresent();
     }
 
-    /** Where marks name no bids, a further one is not sent before a read. It may have been placed, and withdrawn, on another line. */
+    /** A further bid is not sent before a read if it could stand beside its double on another line, or bring that back. */
     boolean isHeldBack() {
-        return !listing.lines().hasMarks()
+        return (isNamed() || !listing.lines().hasMarks())
                 && !id.line().equals(Line.FIRST)
                 && origin().unread().filter(unread -> unread.twins() > 0).isPresent();
     }

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mark joins only what the trader means as one bid, and a folder reads it as the tally does. */
 class MisreadMarksTest {
@@ -30,9 +29,6 @@ class MisreadMarksTest {
     private final Machine other = auction.machine();
 
     @Test
-    @ExpectedToFail(
-            value = "the folder gives the bid a cancelled listing's mark",
-            withExceptions = AssertionError.class)
     void aProgramsBidOverOneThatWaitsCanBeWithdrawn() {
         main.send(place("north", 100));
         auction.postpone();
@@ -42,7 +38,6 @@ class MisreadMarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the folder gives the bid an unsent entry's mark", withExceptions = AssertionError.class)
     void aProgramsBidOverAnUnsentOneCanBeWithdrawn() {
         main.resend();
         main.send(Way.OUTAGE, place("north", 100));
@@ -52,9 +47,6 @@ class MisreadMarksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a plan that has a read sees the lost reference",
-            withExceptions = AssertionError.class)
     void aLateReadDoesNotConfirmAWithdrawalThatMissedItsBid() {
         main.send(place(wish("north", 100, "base")));
         other.send(book(wish("north", 100, "")));
@@ -63,13 +55,11 @@ class MisreadMarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the same words get the void bid's mark again", withExceptions = AssertionError.class)
     void aNewBidDoesNotShowThatItHasAVoidOnesPrice() {
         assertThat(repeatsTheMark(100)).isEqualTo(repeatsTheMark(101));
     }
 
     @Test
-    @ExpectedToFail(value = "the old line's end is copied with the bid's mark", withExceptions = AssertionError.class)
     void aBidThatABookMovedCanBeLeftWaiting() {
         main.send(book(wish("north", 30, "base").onLine("1")));
         main.send(book(wish("north", 35, "base").onLine("2")));
@@ -80,9 +70,6 @@ class MisreadMarksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a cancelled listing is judged by the next one's rules",
-            withExceptions = AssertionError.class)
     void stepsThatSharedAReferenceUnderTheOldRulesBothWait() {
         PaperAuction old = new PaperAuction(Edition.V4);
         Machine desk = old.machine();
@@ -99,9 +86,6 @@ class MisreadMarksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a change of any step counts as the trader's decision",
-            withExceptions = AssertionError.class)
     void aChangeOfAnotherStepKeepsTheWordOfAFailedWithdrawal() {
         Request curve = book(wish("north", 30, ""), wish("north", 20, ""));
         main.send(curve);
@@ -109,11 +93,10 @@ class MisreadMarksTest {
         other.send(curve);
         main.send(Way.UNREAD, withdraw(slot));
         other.send(replace(slotOf(20), 21));
-        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).notes()).isNotEmpty();
+        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).alerts()).isNotEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "the mark leaves out the line that the trader chose", withExceptions = AssertionError.class)
     void twoNumberedLinesMayBeginWithOneAmount() {
         main.resend();
         other.send(place(wish("north", 30, "").onLine("2")));

@@ -457,6 +457,7 @@ class RemaindersTest {
     }
 
     private List<String> lapsed() {
-        return new Unfinished(main.setting(Way.CONFIRMED).view()).notes().toList();
+        Unfinished told = new Unfinished(main.setting(Way.CONFIRMED).view());
+        return Stream.concat(told.notes(), told.alerts()).toList();
     }
 }

@@ -163,7 +163,7 @@ public final class LotHistory<E> {
      *
      * @param upwards by rising {@link Precedence}, without commits. Lines that share no mark may be judged apart
      * @param hasMarks see {@link #hasMarks}
-     * @param binds whether a conditional change, the first entry, can lapse for the second. A trader says no where it is unsure that
+     * @param binds whether the first entry can lapse for the second, or take its mark. A trader says no where it is unsure that
      *     the cut has the second
      */
     public static <E> List<Fate<E>> judge(
@@ -222,10 +222,14 @@ public final class LotHistory<E> {
         }
         if (top != null && top.fate != null) {
             fate.replaces = top.cause.entry;
-            boolean isBare = said.mark == Entries.NO_MARK && said.scope.equals(Scope.LINE) && !said.isInABook;
-            if (hasMarks && isBare && !said.isWithdrawal && top.isBid()) {
-                fate.mark = top.fate.mark;
+        }
+        boolean isBare = said.mark == Entries.NO_MARK && said.scope.equals(Scope.LINE) && !said.isInABook;
+        if (hasMarks && isBare && !said.isWithdrawal) {
+            Step<E> below = top;
+            while (below != null && !binds.test(said.entry, below.cause.entry)) {
+                below = below.below;
             }
+            fate.mark = below != null && below.fate != null && below.isBid() ? below.fate.mark : Entries.NO_MARK;
         }
         tops.put(said.line, new Step<>(said, fate, top, false));
     }
