@@ -65,6 +65,10 @@ public final class Prepared {
         }
     }
 
+    int lot() {
+        return new Entries(bytes).lot(0);
+    }
+
     public Digest slot() {
         return slot;
     }
