@@ -87,12 +87,12 @@ final class HeadFinder {
             return;
         }
         List<CheckedBatch> batches = takeUnfiled();
-        boolean newBars = knownBars != auction.bidders().barCount() + auction.withdrawnLots().size();
+        boolean newBars = knownBars != auction.bidders().barCount();
         boolean last = lanes.complete();
         if (batches.isEmpty() && !newBars && !last) {
             return;
         }
-        knownBars = auction.bidders().barCount() + auction.withdrawnLots().size();
+        knownBars = auction.bidders().barCount();
         filing = true;
         HeadTable filed = Objects.requireNonNull(table);
         self.host()
@@ -112,14 +112,11 @@ final class HeadFinder {
                         });
     }
 
-    private Heads file(HeadTable table, List<CheckedBatch> batches, boolean newBars, boolean last) {
+    private static Heads file(HeadTable table, List<CheckedBatch> batches, boolean newBars, boolean last) {
         if (newBars) {
             table.reviewBars();
         }
         batches.forEach(table::add);
-        if (!auction.withdrawnLots().isEmpty()) {
-            table.withdraw(auction::isWithdrawn);
-        }
         return last ? table.finalHeads() : table.headsSoFar();
     }
 

@@ -24,9 +24,9 @@ import java.util.function.Predicate;
  * <p>Safe for any thread.
  */
 public final class Linker {
-    private record Kin(Digest auction, int shard, VerifyingKey key, boolean writeOnly, int lot) {
+    private record Kin(Digest auction, int shard, VerifyingKey key, boolean writeOnly) {
         Kin(Prepared bid) {
-            this(bid.auction, bid.bidder.shard(), bid.bidder.key().verifyingKey(), bid.writeOnly, bid.lot());
+            this(bid.auction, bid.bidder.shard(), bid.bidder.key().verifyingKey(), bid.writeOnly);
         }
     }
 

@@ -65,10 +65,6 @@ public final class Prepared {
         }
     }
 
-    int lot() {
-        return new Entries(bytes).lot(0);
-    }
-
     public Digest slot() {
         return slot;
     }

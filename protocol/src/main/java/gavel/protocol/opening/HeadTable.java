@@ -1,6 +1,5 @@
 package gavel.protocol.opening;
 
-import java.util.function.IntPredicate;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -59,9 +58,6 @@ public final class HeadTable {
     private int earlyWords;
     private long filedSinceRetry;
 
-    /** By row. */
-    private char[] lots = {};
-
     /** {@code salt} is secret from bidders, and changes no outcome. */
     public HeadTable(Predicate<VerifyingKey> isBarred, long salt, PagedRows.Overflow overflow) {
         this.rows = new LinkRows(overflow);
@@ -108,20 +104,6 @@ public final class HeadTable {
         }
     }
 
-    /** Keeps the bids on these lots sealed, but for those through which a bid on another lot may have to open. */
-    public void withdraw(IntPredicate isWithdrawn) {
-        retryEarlyLinks();
-        for (Lane lane : lanes.values()) {
-            for (int place = lane.linking.nextClearBit(0); place < lane.length; place = lane.linking.nextClearBit(place + 1)) {
-                int row = lane.row(place);
-                while (row != NONE && rows.key(row) != NONE && !inSets.get(row) && isWithdrawn.test(lots[row])) {
-                    forbid(row);
-                    row = rows.from(row);
-                }
-            }
-        }
-    }
-
     /** While more batches may come. They may include a few that a link has already taken away. */
     public Heads headsSoFar() {
         if (filedSinceRetry * RETRIES_PER_ENTRY >= earlyWords / 2) {
@@ -151,8 +133,6 @@ public final class HeadTable {
     private void addSealed(int row, Entries entries, int index) {
         int key = number(entries.key(index));
         rows.fill(row, entries, index, key);
-        lots = row < lots.length ? lots : Arrays.copyOf(lots, 2 * row + 1);
-        lots[row] = (char) entries.lot(index);
         if (barredKeys.get(key)) {
             forbid(row);
         }
