@@ -74,12 +74,12 @@ final class Sharer {
         return inbox.peek(opener, chunk, Ask.class)
                 .map(Ask::skipped)
                 .or(() -> inbox.peek(opener, chunk, Invite.class).map(Invite::skipped))
-                .filter(skipped -> parts.finder().isFinal() && parts.heads().allow(chunk, skipped));
+                .filter(skipped -> parts.heads().allow(chunk, skipped));
     }
 
     private Optional<Propose> proposal(int opener, ChunkId chunk) {
         return inbox.peek(opener, chunk, Propose.class)
-                .filter(propose -> parts.finder().isFinal() && parts.heads().allow(chunk, propose.skipped()));
+                .filter(propose -> parts.heads().allow(chunk, propose.skipped()));
     }
 
     private Optional<Job<?>> share(ChunkState state, Uncombined given) {

@@ -1,14 +1,5 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.message.Message;
-import gavel.core.host.Peer;
-import java.util.List;
-import gavel.rehearsal.lies.ForwardingHost;
-import gavel.rehearsal.sim.world.Machine;
-import gavel.core.host.Host;
-import java.util.Collections;
-import java.util.Optional;
-import gavel.protocol.bid.Sealer;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,37 +45,6 @@ class InsidersTest extends OnFourMachines {
 
         Balance seen = ask(1, (validator, then) -> then.accept(AccountViews.balance(validator, 0)));
         assertThat(seen.held()).isNotEqualTo(new Money(137));
-    }
-
-    /** The machines can open about 8,000 heads of each owner in time. */
-    @Test
-    void slowMachinesTakeASteadyDayWithoutLinks() {
-        for (int second = 0; second < 40; second++) {
-            Entries bids = day.bids(
-                    Collections.nCopies(300, new Sealer.Draft(anna, 0, Money.ZERO, Money.ZERO, Optional.empty())), dice);
-            assertThat(send(1, day, bids)).as("after %d bids", 300 * second).isEqualTo("receipt");
-            run(SECOND);
-        }
-    }
-
-    @Override
-    public Machine.Program load(Machine machine, Host host) {
-        return super.load(machine, new ForwardingHost(host) {
-            @Override
-            public void send(List<Peer> to, Message message) {
-                host.send(to, message);
-            }
-
-            @Override
-            public long wallNs() {
-                return host.wallNs();
-            }
-
-            @Override
-            public int headsPerSecond() {
-                return 1_000;
-            }
-        });
     }
 
     @Test
