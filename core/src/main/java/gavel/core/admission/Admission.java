@@ -392,11 +392,7 @@ public final class Admission {
     }
 
     private boolean admit(Arrival arrival, int index) {
-        Optional<Reason> refusal = replica.turnedAway().contains(arrival.slot())
-                ? Optional.of(Reason.INSUFFICIENT_FUNDS)
-                : allotment.admit(arrival.source(), arrival.entry(), arrival.slot(), index);
-        refusal.filter(Reason.INSUFFICIENT_FUNDS::equals)
-                .ifPresent(_ -> replica.turnedAway().add(arrival.slot()));
+        Optional<Reason> refusal = allotment.admit(arrival.source(), arrival.entry(), arrival.slot(), index);
         refusal.ifPresent(arrival.seat()::refuse);
         return refusal.isEmpty();
     }

@@ -1,7 +1,5 @@
 package gavel.core.lane;
 
-import java.util.HashSet;
-import java.util.Set;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
 import gavel.protocol.bid.PagedRows;
@@ -80,13 +78,6 @@ public final class Replica {
 
     public SpareBatches spares() {
         return spares;
-    }
-
-    private final Set<Digest> turnedAway = new HashSet<>();
-
-    /** The slots that this process has refused, and so gives no vote. */
-    public Set<Digest> turnedAway() {
-        return turnedAway;
     }
 
     public LeafIndex leaves() {

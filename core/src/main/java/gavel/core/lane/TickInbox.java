@@ -153,12 +153,6 @@ public final class TickInbox {
      */
     private boolean mayCount(StoredBatch stored) {
         Entries entries = stored.entries();
-        if (!replica.turnedAway().isEmpty()
-                && IntStream.range(0, entries.count())
-                        .mapToObj(i -> entries.slot(replica.auction(), self.shard(), i))
-                        .anyMatch(replica.turnedAway()::contains)) {
-            return false;
-        }
         return takesEntries ? stored instanceof Batch && entries.isAdmissible() : replica.absorb(stored.carried());
     }
 
