@@ -35,12 +35,18 @@ final class Ed25519 {
     }
 
     Secret expand(byte[] seed) {
-        byte[] hash = sha512().digest(seed);
+        MessageDigest sha = sha512();
+        byte[] hash = sha.digest(seed);
+        sha.reset();
         hash[0] &= (byte) 0xf8;
         hash[HALF - 1] = (byte) ((hash[HALF - 1] & 0x7f) | 0x40);
-        Scalar a = Scalar.reduce(Arrays.copyOf(hash, HALF));
+        byte[] half = Arrays.copyOf(hash, HALF);
+        Scalar a = Scalar.reduce(half);
         VerifyingKey key = VerifyingKey.fromBytes(curve.multiplyBase(List.of(a)));
-        return new Secret(a, Arrays.copyOfRange(hash, HALF, 2 * HALF), key);
+        Secret secret = new Secret(a, Arrays.copyOfRange(hash, HALF, 2 * HALF), key);
+        Arrays.fill(hash, (byte) 0);
+        Arrays.fill(half, (byte) 0);
+        return secret;
     }
 
     List<Signature> sign(List<Secret> secrets, List<byte[]> messages) {

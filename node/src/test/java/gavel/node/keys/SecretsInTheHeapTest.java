@@ -1,5 +1,9 @@
 package gavel.node.keys;
 
+import gavel.protocol.file.Json;
+import java.util.regex.Pattern;
+import java.util.Map;
+import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,7 +27,7 @@ class SecretsInTheHeapTest {
         private Forgetful() {}
 
         static void main(String[] files) throws IOException {
-            var _ = KeyFile.read(Path.of(files[0]));
+            KeyFile.read(Path.of(files[0])).destroy();
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).dumpHeap(files[1], false);
         }
     }
@@ -51,7 +55,14 @@ class SecretsInTheHeapTest {
                 .start()
                 .waitFor();
 
-        boolean found = Files.readString(dump, ISO_8859_1).contains(new String(key.seed(), ISO_8859_1));
-        assertThat(found).as("the heap has the key's seed").isFalse();
+        String heap = Files.readString(dump, ISO_8859_1);
+        byte[] expanded = MessageDigest.getInstance("SHA-512").digest(key.seed());
+        Map<String, String> forms = Map.of(
+                "the seed", new String(key.seed(), ISO_8859_1),
+                "its text", Json.mapper().readTree(Files.readString(file)).path("seed").asText(),
+                "its scalar", new String(expanded, 1, 30, ISO_8859_1));
+        assertThat(forms.keySet().stream()
+                        .map(form -> (heap.split(Pattern.quote(forms.get(form)), -1).length - 1) + " of " + form))
+                .allMatch(copies -> copies.startsWith("0 "));
     }
 }

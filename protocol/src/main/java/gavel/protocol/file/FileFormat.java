@@ -1,5 +1,6 @@
 package gavel.protocol.file;
 
+import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.wire.MalformedException;
@@ -59,7 +60,12 @@ public record FileFormat<T>(
     }
 
     public T read(Path file) {
-        return decode(content(file), file.toString());
+        byte[] content = content(file);
+        try {
+            return decode(content, file.toString());
+        } finally {
+            Arrays.fill(content, (byte) 0);
+        }
     }
 
     /** Whether the file says that it is of this kind. */

@@ -1,5 +1,6 @@
 package gavel.protocol.file;
 
+import java.util.Arrays;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import java.nio.file.Path;
@@ -9,7 +10,9 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
     public static final FileFormat<KeyFile> FORMAT = new FileFormat<>("key", 1, KeyFile.class, true);
 
     public KeyFile {
-        if (!SigningKey.fromSeed(seed).verifyingKey().equals(publicKey)) {
+        SigningKey key = SigningKey.fromSeed(seed);
+        key.destroy();
+        if (!key.verifyingKey().equals(publicKey)) {
             throw new IllegalArgumentException("the secret does not match the public key");
         }
     }
@@ -19,7 +22,10 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
     }
 
     public static SigningKey read(Path file) {
-        return FORMAT.read(file).key();
+        KeyFile read = FORMAT.read(file);
+        SigningKey key = read.key();
+        Arrays.fill(read.seed, (byte) 0);
+        return key;
     }
 
     /** Fails if the file exists. */
