@@ -35,18 +35,12 @@ final class Ed25519 {
     }
 
     Secret expand(byte[] seed) {
-        MessageDigest sha = sha512();
-        byte[] hash = sha.digest(seed);
-        sha.reset();
+        byte[] hash = sha512().digest(seed);
         hash[0] &= (byte) 0xf8;
         hash[HALF - 1] = (byte) ((hash[HALF - 1] & 0x7f) | 0x40);
-        byte[] half = Arrays.copyOf(hash, HALF);
-        Scalar a = Scalar.reduce(half);
+        Scalar a = Scalar.reduce(Arrays.copyOf(hash, HALF));
         VerifyingKey key = VerifyingKey.fromBytes(curve.multiplyBase(List.of(a)));
-        Secret secret = new Secret(a, Arrays.copyOfRange(hash, HALF, 2 * HALF), key);
-        Arrays.fill(hash, (byte) 0);
-        Arrays.fill(half, (byte) 0);
-        return secret;
+        return new Secret(a, Arrays.copyOfRange(hash, HALF, 2 * HALF), key);
     }
 
     List<Signature> sign(List<Secret> secrets, List<byte[]> messages) {

@@ -1,6 +1,5 @@
 package gavel.crypto.sign;
 
-import java.util.Arrays;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -47,12 +46,6 @@ public final class SigningKey {
     /** The secret itself, for a key file. */
     public byte[] seed() {
         return seed.clone();
-    }
-
-    /** Overwrites what can be overwritten. The key is of no use afterwards. */
-    public void destroy() {
-        Arrays.fill(seed, (byte) 0);
-        Arrays.fill(secret.prefix(), (byte) 0);
     }
 
     public VerifyingKey verifyingKey() {

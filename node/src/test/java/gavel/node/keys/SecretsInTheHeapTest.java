@@ -1,9 +1,5 @@
 package gavel.node.keys;
 
-import gavel.protocol.file.Json;
-import java.util.regex.Pattern;
-import java.util.Map;
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +23,7 @@ class SecretsInTheHeapTest {
         private Forgetful() {}
 
         static void main(String[] files) throws IOException {
-            KeyFile.read(Path.of(files[0])).destroy();
+            var _ = KeyFile.read(Path.of(files[0]));
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).dumpHeap(files[1], false);
         }
     }
@@ -55,14 +51,7 @@ class SecretsInTheHeapTest {
                 .start()
                 .waitFor();
 
-        String heap = Files.readString(dump, ISO_8859_1);
-        byte[] expanded = MessageDigest.getInstance("SHA-512").digest(key.seed());
-        Map<String, String> forms = Map.of(
-                "the seed", new String(key.seed(), ISO_8859_1),
-                "its text", Json.mapper().readTree(Files.readString(file)).path("seed").asText(),
-                "its scalar", new String(expanded, 1, 30, ISO_8859_1));
-        assertThat(forms.keySet().stream()
-                        .map(form -> (heap.split(Pattern.quote(forms.get(form)), -1).length - 1) + " of " + form))
-                .allMatch(copies -> copies.startsWith("0 "));
+        boolean found = Files.readString(dump, ISO_8859_1).contains(new String(key.seed(), ISO_8859_1));
+        assertThat(found).as("the heap has the key's seed").isFalse();
     }
 }

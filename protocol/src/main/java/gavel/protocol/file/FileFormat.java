@@ -1,6 +1,5 @@
 package gavel.protocol.file;
 
-import java.util.Arrays;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.wire.MalformedException;
@@ -60,12 +59,7 @@ public record FileFormat<T>(
     }
 
     public T read(Path file) {
-        byte[] content = content(file);
-        try {
-            return decode(content, file.toString());
-        } finally {
-            Arrays.fill(content, (byte) 0);
-        }
+        return decode(content(file), file.toString());
     }
 
     /** Whether the file says that it is of this kind. */

@@ -1,6 +1,5 @@
 package gavel.protocol.file;
 
-import java.util.Arrays;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import java.nio.file.Path;
@@ -10,9 +9,7 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
     public static final FileFormat<KeyFile> FORMAT = new FileFormat<>("key", 1, KeyFile.class, true);
 
     public KeyFile {
-        SigningKey key = SigningKey.fromSeed(seed);
-        key.destroy();
-        if (!key.verifyingKey().equals(publicKey)) {
+        if (!SigningKey.fromSeed(seed).verifyingKey().equals(publicKey)) {
             throw new IllegalArgumentException("the secret does not match the public key");
         }
     }
@@ -22,10 +19,7 @@ public record KeyFile(VerifyingKey publicKey, byte[] seed) {
     }
 
     public static SigningKey read(Path file) {
-        KeyFile read = FORMAT.read(file);
-        SigningKey key = read.key();
-        Arrays.fill(read.seed, (byte) 0);
-        return key;
+        return FORMAT.read(file).key();
     }
 
     /** Fails if the file exists. */
