@@ -193,6 +193,24 @@ class LiarsTest {
                 : message);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "whoever sends the last part of an opening can use it first",
+            withExceptions = AssertionError.class)
+    void liarsReadNothingWhileTooFewHonestValidatorsAreUp() {
+        all.tamper =
+                sent -> (sent.from() == 2 || sent.from() == 3) && sent.to() != 2 && sent.message() instanceof Release
+                        ? null
+                        : sent;
+        all.crash(6, 7);
+        all.close();
+        all.agenda.runFor(ofSeconds(5));
+        assertThat(all.living().stream()
+                        .filter(member -> member.opening.opened().isPresent())
+                        .map(member -> member.number))
+                .isEmpty();
+    }
+
     /** True signatures of the two liars, repeated to make up the number. */
     private static List<Endorsement> byLiars(Digest statement, int count) {
         return IntStream.range(0, count)
