@@ -85,3 +85,18 @@ One case each of `WithdrawLotsTest` and `StaleAnswersTest` relied on `postpone` 
 ## Tests that knew no edition
 
 `HandoverTest`'s handover in the form of 1.2.0 now starts from a roster with no edition, since that form has no place for one. `RefillingTest`, `ApiTest` and three stand-in validators in the TypeScript tests allow for the query `edition`. Their assertions are unchanged.
+
+## A second reading of those for marks, archives and late bars
+
+| test | verdict |
+| --- | --- |
+| `SealerDoor` and two cases of `FormerLimitsTest` | weaker. They passed under their old names with no plain bid in them. Both are back with one, and are marked. The dated cases stay under new names |
+| `LateBarTest` | it asks less than its finder's version, which stays beside it, marked. It also passed [by the luck of its seed](bugs/late-bar-discards-shares.md). The cause is fixed, and it runs eight seeds |
+| `PaperAuction` | as strict about the trader, but no longer a second opinion on the rules. `NaiveLots` and TypeScript are |
+| `NaiveLots` | as strict, and a later entry with a bid's mark now counts against it too |
+| the simulator's and the rehearsal's workloads | harder. Withdrawals by line remain in both, and entries with no mark in the simulator. Neither plays the older rules any more, which rest on unit tests, vectors and fixtures |
+| `lines.test.ts` | as strict. Members that counted without a commit would give 70 twice, a new case checks that the new line is unconfirmed, and the plain bid is still plain |
+| `PostponedArchiveTest` | it has lost its proof that the command moves anything, which `ArchivedCancellationTest` gives. That one is stricter, since it now looks for the cancelled listing's id |
+| `close.test.ts` | the same assertion, after a wait for the answer |
+
+`Tdh2Test` has lost the half of a case that checked keys with prepared sums, which [are gone](bugs/weights-read-from-the-cache.md).

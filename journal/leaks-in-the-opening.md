@@ -1,31 +1,47 @@
 # Leaks in the opening
 
-None of these shows an amount before the close. All were weighed on paper, and nothing was built.
+None of these shows an amount before the close. One model weighed them on paper. A second reader, also a model, checked each argument, and built and reverted the attempts below.
 
 ## No design can close these
 
-**A liar gets a bid in that others turned away.** The liar may be the first to see the bid. It puts it in its lane, gets a quorum's votes, and tells the client that it lacks funds. The client asks the others, whose view of the funds may by then
-differ, and they say the same. An honest validator that certified the bid and lost its answer looks the same to the voters, and its batch may hold other bids with receipts. So the bid must be in the cut.
-A refusal could bind only if a quorum promised never to vote for the entry, and in this run none can. That is why clients call such a bid `unconfirmed`, and tell the trader to withdraw it.
+**Liars read first, and keep their releases back** (`LiarsTest`). The opening must work with only 14 up, and those 14 must know the amounts before they sign the result. So six liars can behave until they know them, and then fall silent.
+With 8 honest validators up, no result then comes. The liars can also tell an observer one amount and no other, which is why "all together" allows no liars for observers. The cut is fixed by then.
 
-This does not cover the very run in `InsidersTest`, where every validator turns the bid away before any has voted. There such promises could be given. They would need a synced write for each refusal, and would let
-a trader stall an honest lane, by having others refuse an entry that is already in its batch. The same bytes could also no longer be sent again after a credit, as the desk does.
+The second reader agrees, and tried one way round on paper. After the unlock the blinds could be shared again so that any 7 open them. The 8 would then read whatever the liars can, but could publish it no sooner.
 
-**Liars read first, and keep their releases back.** Whatever opens the bids takes 14 validators' messages, and must work when only 14 are up. Six liars hold six of those, so they can open once 8 honest ones have sent theirs.
-By then the cut is fixed, and the 15 honest validators open it without them.
+## These have a fix, which does more harm
 
-**Seven liars sign false amounts** (`LiarsTest`). Every validator could compute all amounts itself, which would pass that test. But two quorums of 14 share only seven, who can then certify two cuts or two logs. So the result would be no safer.
+| leak | attempt | what it mended | why it was reverted |
+| --- | --- | --- | --- |
+| the bids on a withdrawn lot are opened | links stay within a lot, and such a lot's chains get no shares | single bids and chains, in `BarredBidsTest` | a book's rows still open through its commit. The standard day has 845,252 pairs of account and lot, so at least that many heads in place of 88,968. A liar would still have the shares from before the order |
+| a liar reads barred bids | no member shares before the cut, after which no bar can come | its case in `BarredBidsTest` | a lane stops for good once 20 s of share work waits. Slow simulated machines then stalled on a steady day of 12,000 bids, which they take otherwise. One account's bids without links could end everyone's bidding |
+| a bid that validators turned away is opened, or counts | a validator never votes for a slot that it has refused | its case in `InsidersTest` | a bid that two of four had refused stopped the honest lane that took it, and a rival's next bid there got `busy`. Any trader could do that to each lane |
 
-**A wrong blind of 1.2.0** has [its own entry](bugs/wrong-blind-of-version-1.md). Its shares went out before any new code ran, and no auction that is listed today is affected.
+**Withdrawn lots.** A whole fix would give each lot a public key, mask each body with that too, and never release a withdrawn lot's secret. Links and books could stay. But every bid would then cost a multiplication after the close,
+listings and entries would change, and whoever makes those keys could still read the lot. It was not built. The exchange can postpone instead, which opens nothing.
 
-## These have a fix, which conflicts with results in 30 s
+**Barred bids.** Sharing ahead only in lanes that are over their budget is no fix, since a liar can fill its own lane with copies of the victim's bids. New blinds after each bar would put the whole day's share work after the close, without a bound.
+The leak shows only what would have been opened had there been no bar.
 
-Shares are made during bidding, and one release opens all that were made. So nothing that is decided later can take a bid out of that release.
+**Bids that were turned away.** The first argument was that no design can help, because a liar that sees a bid first can have it certified and deny that. This holds for a bid that honest voters would take.
+It does not hold for one that all of them refuse. Votes for single entries, each with a check of the funds, would keep that one out, and would give up what batches save. So it stays a known issue.
+Clients call such a bid `unconfirmed`, and a withdrawal keeps it from counting.
 
-**A liar reads barred bids.** It keeps W from before the bar, and z is released for the other bids. The fix is never to release those blinds. Each bar would start new ones, and all the shares of the auction would be made again.
-A bar may be logged after the close, so that is the whole day's share work after it. Every message and stored combination of the opening would also have to name its blinds' round.
+Of the refusals that are final, voters themselves keep out a late bid, an unknown lot and an old layout, and a bad signature or a barred key gets no share. That leaves a withdrawn lot, and a bid that its program signed for the wrong shard.
 
-**The bids on a withdrawn lot are opened.** The public gets neither their amounts nor their shares, but validators and whoever has an export can compute them. New blinds are not enough here. A bid that counts may link to one on that lot, and
-a book opens through one commit, and one key unmasks both a body and its link. Links would have to stay within a lot, and a book have a head for each, which gives up most of what [links](key-links.md) save.
+**A wrong blind of 1.2.0** has [its own entry](bugs/wrong-blind-of-version-1.md). Such an auction could get new, proved blinds, so a fix exists. None was tried, since no auction that is listed today is affected.
 
-Leaving out only the heads on such a lot would pass `BarredBidsTest`, whose bids have no links. It would hide few of a real day's bids, and would void the chains behind those heads.
+## The other limits of any design
+
+The second reader checked each row of [that table](../docs/promises.md#what-no-design-can-do).
+
+| limit | verdict |
+| --- | --- |
+| seven liars | holds, since two quorums may share only them. Its test shows less: it would pass if every validator computed all amounts, though the seven could still certify two cuts |
+| 14 emptied disks | holds. The rest cannot tell a lost receipt from none, so they must wait or risk a false result |
+| a liar orders equal bids | holds. Its test shows one way to do so, by an earlier stamp, which a design could close. Delay would remain |
+| an order without a quorum | holds |
+| a cancelled auction and 13 liars | holds. One honest validator and 13 liars look like a quorum, which must open |
+| a backdated suspension | holds, as long as an order that 8 hold is to be in time |
+| a repeat on another machine | holds, as long as a first suspension after a close is to succeed |
+| two machines that overspend | holds only so far that one of the two bids must fail. The earlier cut could fix the later auction's deposits and spare them, and its own bid would then be unfunded. The row now says so |

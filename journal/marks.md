@@ -19,7 +19,7 @@ The close visits a key's lots as wholes only if one of its marks is on two lines
 `Book` keeps each mark's latest revision and line. In any order of arrival it holds what the tally leaves standing, with these exceptions:
 
 - It holds more for a bid that is ended within its own millisecond, for a conditional bid that lapses, and for a bid with no mark that arrives before the bid whose mark it takes.
-- It holds less if a bid took over a mark and was ended by it, and an entry with that mark then arrives for another line, dated between the two bids. The tally judges the funds in any case.
+- It can hold more for a bid that took over a mark, once [entries with that mark have come out of order](bugs/book-holds-too-little.md).
 
 ## The cost
 

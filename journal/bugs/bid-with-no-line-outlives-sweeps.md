@@ -10,4 +10,4 @@ It was written down as a limit in the manual of 4.0.0.
 So no rule is right for both. A bid that is sealed with no clock, or by `Sealer.bids` in Java, is still plain. No manual shows either, but the wire format allows it.
 A sweep could end those that were stamped before its date. That was not built, since a client knows only an upper bound of a stamp, and so could not say what stands.
 
-**Tests.** `FormerLimitsTest` and `lines.test.ts`.
+**Tests.** `FormerLimitsTest` and `lines.test.ts`. The two cases with a bid that is truly plain are expected to fail.

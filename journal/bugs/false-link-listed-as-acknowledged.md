@@ -12,5 +12,6 @@ They are not called void, since a copy in another lane may open. Opening them by
 **Cost.** Two hashes and 17 stored bytes for each linked bid that was sealed elsewhere.
 
 **Not covered.** A false link inside a program's own set, one between two write-only bids, and a second copy of a slot that is signed with another link. The TypeScript client checks no links.
+All but the second copy have a test that is expected to fail. That one needs two validators to take one slot at the same moment.
 
 **Test.** `UnhonouredReceiptsTest.aBidThatAFalseLinkVoidsIsNotListedAsAcknowledged`.

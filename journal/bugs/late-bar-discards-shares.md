@@ -17,6 +17,9 @@ An account that bids through the day is in nearly every chunk. The bound on wait
 
 **Cost.** 68 bytes for each head that a validator has worked on, which the heap's budget counts. A process whose heap is nearly full, or that has restarted, lacks them and does the work again.
 
+**A second cause.** A second reader found that the test failed on three seeds of eight. A member that had not yet seen the bar answered the opener with the old combination and forgot the request, so a spare made the shares anew.
+`Inbox` now keeps such requests, up to 384 of each peer, and brings them back when the combination is dropped.
+
 **Left.** The tester's day then had its result after 21.6 s, in one run on quiet cores. A run of 422,000 bids on cores that others also used took 36 s. Combining again still takes time for every head of the day,
 which a test that is expected to fail shows. Ending that would take opening from the old combinations, and replacing them as evidence afterwards. That is untried.
 

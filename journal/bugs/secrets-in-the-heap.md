@@ -7,6 +7,9 @@
 **The attempt.** I wiped a 32-byte array in a JVM with a validator's collector, and searched the process's memory for it. With no allocation in between, the wipe left no copy.
 After 8, 20, 40 and 100 MB of other allocation, two of the four runs still had one: the collector had moved the array and left the old bytes. So wiping works only by luck.
 
+**A second attempt** is in the history with its revert. Keys got a `destroy`, and reading one wiped every array that Gavel owns. The seed was then gone from a heap that is never collected, which would have passed the test.
+But the dump still had its text, and two copies of the scalar that signs.
+
 **Why not off the heap.** Keys are read through the JSON library's strings, which cannot be wiped, and are used by the JDK's TLS and by arithmetic on Java arrays, all of which copy them.
 And a validator needs its share and its identity for as long as it runs, so whoever can read its garbage can read the live ones too. The commands that hold other secrets end within seconds.
 
