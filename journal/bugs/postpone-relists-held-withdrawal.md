@@ -6,4 +6,7 @@
 
 **Cause.** `Offering.give` chooses the lots first, from validators that hear no quorum, and does not ask again once the cancellation is logged.
 
-**Open.** `PostponedInOutageTest` shows it.
+**Fix.** It chooses them again after the cancellation, when no further withdrawal can be logged. Validators that hold a withdrawal also put it ahead of a later cancellation, which would have ended it.
+A withdrawal that is given after a held cancellation is still refused, so that lot must be taken out of the file.
+
+**Tests.** `PostponedInOutageTest` and `HeldBarsTest.andAheadOfALaterCancellation`.

@@ -83,7 +83,7 @@ final class AuctionOrders {
         abstract MarketRules usualRules(Client client, String name);
 
         /** Those of the file's lots that are to be listed. */
-        List<Imports.Offered> forSale(Client client, String name, List<Imports.Offered> lots) {
+        List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
             return lots;
         }
 
@@ -116,28 +116,35 @@ final class AuctionOrders {
 
         @Override
         final Exit give(Client client) {
-            List<Imports.Offered> lots = forSale(client, name, rows(Imports.LOTS, file));
+            List<Imports.Offered> rows = rows(Imports.LOTS, file);
             Instant now = Times.instant(Futures.await(client.reader().clockNs()));
             Instant closeAt = CloseTime.parse(close, now);
             close = closeAt.toString();
             MarketRules usual = usualRules(client, name);
-            Listing listing = new Listing(
+            Listing planned = new Listing(
                     name,
                     Times.toNs(closeAt),
                     new MarketRules(
                             ties.orElse(usual.ties()),
                             collateral.orElse(usual.collateral()),
                             disclosure.orElse(usual.disclosure())),
-                    lots.stream().map(Imports.Offered::lot).toList());
+                    terms(forSale(reader(client), name, rows)));
             if (!closeAt.isAfter(now)) {
                 throw refusal(
                         client,
                         "the close at %s has passed: the validators' clocks say %s"
-                                .formatted(Words.time(listing.closeNs()), Words.time(Times.toNs(now))));
+                                .formatted(Words.time(planned.closeNs()), Words.time(Times.toNs(now))));
             }
+            Futures.await(Exchange.requireNoWiderDisclosure(reader(client), planned));
+            makeWay(client, planned);
+            // Until the cancellation, a withdrawal of lots could still be logged.
+            List<Imports.Offered> lots = forSale(client.reader(), name, rows);
+            if (lots.size() < rows.size()) {
+                note("Leaving out %s that you have withdrawn. To offer those again, postpone with --relist."
+                        .formatted(Words.count(rows.size() - lots.size(), "lot")));
+            }
+            Listing listing = new Listing(name, planned.closeNs(), planned.market(), terms(lots));
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
-            Futures.await(Exchange.requireNoWiderDisclosure(reader(client), listing));
-            makeWay(client, listing);
             // Beside the file, since whoever can read there has the reserves anyway.
             Path salts = file.resolveSibling(".gavel-salts");
             boolean changed = logged(() -> client.exchange(key()).list(listing, reserves, salts));
@@ -155,6 +162,10 @@ final class AuctionOrders {
             Words.market(listing).ifPresent(this::note);
             nameValidatorsWithoutIt(client);
             return Exit.OK;
+        }
+
+        private static List<Listing.Lot> terms(List<Imports.Offered> lots) {
+            return lots.stream().map(Imports.Offered::lot).toList();
         }
     }
 
@@ -224,29 +235,29 @@ final class AuctionOrders {
         }
 
         @Override
-        List<Imports.Offered> forSale(Client client, String name, List<Imports.Offered> lots) {
-            Set<String> withdrawn = relist ? Set.of() : withdrawnLots(client, name);
+        List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
+            Set<String> withdrawn = relist ? Set.of() : withdrawnLots(reader, name);
             List<Imports.Offered> left = lots.stream()
                     .filter(it -> !withdrawn.contains(it.lot().name()))
                     .toList();
-            if (left.size() < lots.size()) {
-                note("Leaving out %s that you have withdrawn. To offer those again, postpone with --relist."
-                        .formatted(Words.count(lots.size() - left.size(), "lot")));
+            if (left.isEmpty() && !lots.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "you have withdrawn every lot of the file. To offer them again, add --relist");
             }
             return left;
         }
 
         /** The last listing that had a lot decides, since a second postponement may be given the first listing's file too. */
-        private Set<String> withdrawnLots(Client client, String name) {
-            List<AuctionInfo> unsold = listings(Futures.await(reader(client).auctions()), name).reversed().stream()
+        private Set<String> withdrawnLots(Reader reader, String name) {
+            List<AuctionInfo> unsold = listings(Futures.await(reader.auctions()), name).reversed().stream()
                     .takeWhile(auction -> auction.stage() != Stage.SETTLED)
                     .toList();
             Set<String> withdrawn = new HashSet<>();
             unsold.reversed().stream()
                     .dropWhile(auction -> auction.withdrawnLots().isEmpty())
                     .forEach(auction -> {
-                        List<Listing.Lot> lots = Futures.await(client.reader().listing(auction.id()))
-                                .lots();
+                        List<Listing.Lot> lots =
+                                Futures.await(reader.listing(auction.id())).lots();
                         lots.forEach(lot -> withdrawn.remove(lot.name()));
                         auction.withdrawnLots()
                                 .forEach(lot -> withdrawn.add(lots.get(lot).name()));

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorum returns while a postponement waits for it, and first logs a withdrawal of lots that was held. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -21,9 +20,6 @@ class PostponedInOutageTest {
     private static final String REASON = "Thunderstorm";
 
     @Test
-    @ExpectedToFail(
-            value = "the lots are chosen before the cancellation is logged",
-            withExceptions = AssertionError.class)
     void theWithdrawnLotStaysOut(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String key = admin.ok("exchange create-key @exchange.key").strip();

@@ -102,15 +102,22 @@ final class UrgentOrders {
     }
 
     /**
-     * Any order on its topic would end it. Only an urgent one that is no younger may, since that reaches as many auctions.
+     * Only an urgent order that is no younger may end it, since that reaches as many auctions.
      * The oldest is then in nobody's way, so processes that hold different attempts cannot block each other.
      */
     private boolean overtakes(Body body, Order order) {
         return body.order()
-                .filter(other ->
-                        other.instruction().topic().equals(order.instruction().topic()))
+                .filter(other -> ends(other.instruction(), order.instruction()))
                 .filter(other -> other.issuedNs() > order.issuedNs() || !takesEffect(other))
                 .isPresent();
+    }
+
+    /** A cancellation ends a withdrawal of lots too, which a postponement would then list again. */
+    private static boolean ends(Instruction first, Instruction then) {
+        return first.topic().equals(then.topic())
+                || (first instanceof Instruction.Cancel cancel
+                        && then instanceof Instruction.WithdrawLots lots
+                        && cancel.auction().equals(lots.auction()));
     }
 
     private boolean takesEffect(Order order) {

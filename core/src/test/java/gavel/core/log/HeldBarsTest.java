@@ -124,6 +124,16 @@ class HeldBarsTest {
     }
 
     @Test
+    void andAheadOfALaterCancellation() {
+        Order withdraw = signed(CLOSE_NS - 2, HEIGHT, new Instruction.WithdrawLots(market.id("twin"), List.of(0)));
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        assertThat(hold(withdraw, 5, 6, 7)).containsOnly(true);
+        hold(signed(CLOSE_NS - 1, HEIGHT, new Instruction.Cancel(market.id("twin"), "Storm")), 1, 2, 3, 4, 5, 6, 7);
+        net.msUntil(() -> net.log(1).ledger().endedCount() == 1);
+        assertThat(net.log(1).ledger().ended(0).withdrawnLots()).containsExactly(0);
+    }
+
+    @Test
     void oneSignedAfterTheCloseHoldsUpNoCut() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         Order late = signed(CLOSE_NS, HEIGHT, REVOKE);
