@@ -6,4 +6,6 @@
 
 **Cause.** A refill gives up an archived auction whole, though its peers still hold the rows. Only `archive`, with that process's own file, brings them back.
 
-**Open.** `WinnersOnNewDisksTest` shows it.
+**Fix.** `ResultCopier` asks every peer for such rows before it does without them. If none has them, that delays readiness by a second for each peer and auction.
+
+**Test.** `WinnersOnNewDisksTest` shows it.

@@ -6,4 +6,6 @@
 
 **Cause.** The present cluster names an account only for a key that is not its first. For a first key `LaterBars.asOwner` falls back on the old ledger, where the suspension stands for good.
 
-**Open.** `ReadmittedAfterHandoverTest` shows it.
+**Fix.** The answer also says whether the key is an account's present one, which then overrules the old ledger.
+
+**Test.** `ReadmittedAfterHandoverTest` shows it.

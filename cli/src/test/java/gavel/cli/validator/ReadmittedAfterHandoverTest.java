@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The old log never hears of a readmission that comes after its handover. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -20,7 +19,6 @@ class ReadmittedAfterHandoverTest {
     private static final String TRADER = " --account @anna --auction monday" + CLUSTER;
 
     @Test
-    @ExpectedToFail(value = "the old ledger's suspension stands for a first key", withExceptions = AssertionError.class)
     void theTraderStillReadsWhatAnOldAuctionChargedIt(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String exchange = admin.ok("exchange create-key @exchange.key").strip();

@@ -15,15 +15,11 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replacing the disks one at a time must lose nothing that the stores served. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class WinnersOnNewDisksTest {
     @Test
-    @ExpectedToFail(
-            value = "a refill skips the rows that stay beside an archive",
-            withExceptions = AssertionError.class)
     void whoWasChargedForArchivedMegawattsIsStillTold(@TempDir Path folder) throws Exception {
         Folders.copy(ReleasesTest.RELEASES.resolve("1.2.0"), folder);
         new ClusterFolder(folder.resolve("1")).move(Addresses.loopback());

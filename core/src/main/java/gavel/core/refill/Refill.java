@@ -302,6 +302,7 @@ public final class Refill {
     private void leaveToArchives(Turn current) {
         Archived.TABLE.put(self.store(), true, current.ended.id());
         copier.forgoRows(current.ended.id());
+        copier.serveWinners(current.ended.id());
         end(current);
     }
 

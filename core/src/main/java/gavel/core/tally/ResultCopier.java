@@ -1,6 +1,7 @@
 package gavel.core.tally;
 
 import gavel.core.fetch.Fetcher;
+import gavel.core.host.Archived;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -91,11 +92,19 @@ public final class ResultCopier {
         }
     }
 
-    /** Settles for the result of a wanted auction, because its rows are in archives. */
+    /** Settles for the result of a wanted auction that is in archives. Rows that name winners it first asks of every peer. */
     public void forgoRows(Digest auction) {
         Copy copy = wanted.get(auction);
         if (copy != null) {
             copy.rowless = true;
+        }
+    }
+
+    /** Has an archived auction's rows served, if they name its winners and are all here. */
+    public void serveWinners(Digest auction) {
+        if (namesWinnersInRows(auction) && results.hasSignedRows(auction)) {
+            Archived.WITH_ROWS.put(self.store(), true, auction);
+            self.store().afterSync(() -> {});
         }
     }
 
@@ -166,6 +175,9 @@ public final class ResultCopier {
                 return;
             }
             wanted.remove(copy.auction);
+            if (copy.rowless) {
+                serveWinners(copy.auction);
+            }
             results.announce(copy.auction);
         }
     }
@@ -179,9 +191,18 @@ public final class ResultCopier {
         if (results.published(copy.auction).isEmpty()) {
             return Optional.of(new Part.TheResult(copy.auction));
         }
-        return copy.rowless || results.hasSignedRows(copy.auction)
+        boolean forgoes = copy.rowless
+                && (!namesWinnersInRows(copy.auction)
+                        || misses(copy) >= self.cluster().size() - 1);
+        return forgoes || results.hasSignedRows(copy.auction)
                 ? Optional.empty()
                 : Optional.of(new Part.Pages(copy.auction, copy.nextLot, copy.nextNumber));
+    }
+
+    private boolean namesWinnersInRows(Digest auction) {
+        return results.published(auction).stream()
+                .flatMap(published -> published.result().result().lots().stream())
+                .anyMatch(lot -> lot.cleared().isPresent());
     }
 
     private void onResult(Peer from, CertifiedResult result) {

@@ -36,7 +36,7 @@ final class LaterBars implements AutoCloseable {
     /**
      * Gives {@code step} the account for which the key may read. Both run on the core's thread. Without an answer the request fails.
      *
-     * @param objection what this ledger has against the key, which counts for nothing if an account has since changed to that key
+     * @param objection what this ledger has against the key, which counts for nothing if that is now the key of an account that may bid
      */
     void asOwner(Request request, VerifyingKey key, Optional<Problem> objection, Consumer<Account> step) {
         Ledger ledger = backend.ledger();
@@ -52,7 +52,9 @@ final class LaterBars implements AutoCloseable {
             if (now.barred()) {
                 throw new Problem(Problem.Kind.FORBIDDEN, "the exchange has revoked this key or suspended its account");
             }
-            step.accept(now.first().flatMap(ledger::account).orElseGet(known));
+            step.accept(ledger.account(now.first().orElse(key))
+                    .filter(_ -> now.present())
+                    .orElseGet(known));
         });
     }
 

@@ -1747,9 +1747,10 @@ components:
         next: {type: integer}
     Replies.BarredKey:
       type: object
-      required: [barred]
+      required: [barred, present]
       properties:
         barred: {type: boolean}
+        present: {type: boolean}
         first: {$ref: "#/components/schemas/VerifyingKey"}
     Replies.Batches:
       type: object

@@ -112,16 +112,17 @@ public final class Replies {
      * What a cluster that has handed over must know of a key.
      *
      * @param barred whether the key asked about is revoked, or is a suspended account's
+     * @param present whether it is an account's present key
      * @param first if an account has changed to this key, its first one, by which earlier clusters know it
      */
-    public record BarredKey(boolean barred, Optional<VerifyingKey> first) {
+    public record BarredKey(boolean barred, boolean present, Optional<VerifyingKey> first) {
         public static BarredKey of(Ledger ledger, VerifyingKey key) {
             Optional<Account> owner = ledger.account(key);
+            Optional<Account> user = owner.filter(account -> account.key().equals(key));
             return new BarredKey(
                     ledger.isRevoked(key) || owner.filter(Account::suspended).isPresent(),
-                    owner.filter(account -> account.key().equals(key))
-                            .map(account -> account.keys().getFirst())
-                            .filter(first -> !first.equals(key)));
+                    user.isPresent(),
+                    user.map(account -> account.keys().getFirst()).filter(first -> !first.equals(key)));
         }
     }
 
