@@ -9,5 +9,6 @@ It was written down as a limit in the manual of 4.0.0.
 **Fix.** The weights are drawn once the keys have come, and serve once, as those of every other check do. Reading them is then of no use. The prepared sums are gone, and so is the preference for members as witnesses.
 
 **Cost.** Only for chunks with few links, since the others were never prepared. A witness now decodes three points for each head after the release in place of one, and takes two sums in place of one. Each of 14 members is spared two sums during bidding.
+By thread time, in alternate calls on a shared machine, the check of a head went from 3.7 to 12.3 µs. For a standard day without links that comes to about 4 core-seconds more on each validator after the close.
 
 **Test.** `ReadWeightsTest`.
