@@ -1,5 +1,9 @@
 package gavel.oracle;
 
+import gavel.oracle.history.Answer.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
@@ -90,5 +94,14 @@ class FalseAnswersTest {
                 postpone
                 main> place north 20
                 """);
+    }
+
+
+    @ParameterizedTest
+    @ValueSource(strings = {"set", "set north 20"})
+    void aBookThatWasNotSetIsNotListedAsOneThatMayYetCount(String book) {
+        assertThat(Oracle.play(Transcript.steps("main> place north 50\nmain outage> " + book + "\nmain> list")))
+                .extracting(step -> step.answer().verdict())
+                .containsExactly(Verdict.CONFIRMED, Verdict.NOTHING_SENT, Verdict.CONFIRMED);
     }
 }

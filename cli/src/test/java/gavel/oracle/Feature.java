@@ -44,7 +44,15 @@ enum Feature {
     LOST_RECEIPTS(Fault.LOST_RECEIPT),
     SLOW_LINKS(Fault.SLOW_ANSWERS, Fault.SLOW_QUESTIONS),
     STALLS(Fault.STALLED),
-    SLEEP(Fault.ASLEEP);
+    SLEEP(Fault.ASLEEP),
+    /** A longer history on one lot, which both machines have read, with more of whatever else it may have. */
+    CROWDED,
+    /** Programs that seal without a clock. */
+    PLAIN_BIDS,
+    DAMAGED_KEYS(Fault.DAMAGED_KEY);
+
+    /** A history has these only if they are named, and then always. */
+    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, PLAIN_BIDS, DAMAGED_KEYS);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of makes it so.
     private final List<Enum<?>> brings;
@@ -65,7 +73,7 @@ enum Feature {
     /** From their names, as in "books two_machines", or from "all". */
     static Set<Feature> parse(String names) {
         return names.equals("all")
-                ? EnumSet.complementOf(EnumSet.of(ONLY_BOOKS))
+                ? EnumSet.complementOf(EnumSet.copyOf(ON_REQUEST))
                 : Stream.of(names.toUpperCase(Locale.ROOT).split("[ ,]+"))
                         .map(Feature::valueOf)
                         .collect(Collectors.toSet());

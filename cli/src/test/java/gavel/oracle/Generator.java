@@ -54,14 +54,17 @@ final class Generator {
         random = new SplittableRandom(seed);
         features = allowed.stream()
                 .sorted()
-                .filter(feature -> feature == Feature.ONLY_BOOKS || chance(allowed.size() > 12 ? 45 : 90))
+                .filter(feature -> Feature.ON_REQUEST.contains(feature) || chance(allowed.size() > 12 ? 45 : 90))
                 .collect(Collectors.toSet());
-        lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), Row.LOTS)) : List.of(Row.WHOLE);
+        lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), isCrowded() ? List.of(Row.DIVISIBLE) : Row.LOTS)) : List.of(Row.WHOLE);
     }
 
     static List<Step> history(Set<Feature> allowed, long seed) {
         Generator generator = new Generator(allowed, seed);
-        for (int left = generator.random.nextInt(4, 11);
+        if (generator.isCrowded()) {
+            Stream.of("main> list", "other> list").map(Step::parse).forEach(generator.steps::add);
+        }
+        for (int left = generator.random.nextInt(4, 11) + (generator.isCrowded() ? 4 : 0);
                 left > 0 || generator.waiting().isPresent();
                 left--) {
             generator.steps.add(generator.next());
@@ -79,6 +82,11 @@ final class Generator {
         }
         if (!events.isEmpty() && !steps.isEmpty() && chance(needsListing ? 40 : 22)) {
             return event(pick(events));
+        }
+        if (has(Feature.PLAIN_BIDS, 35)) {
+            Command sealed = (Command) Step.parse("other sealer> " + (stated.isEmpty() ? "add north 90 " + Row.UNDATED : "withdraw north"));
+            sealed.rows().stream().filter(row -> row.ask().isPresent()).forEach(row -> stated.add(Row.parseAll("north 90").getFirst()));
+            return sealed;
         }
         List<Fault> faults = Feature.brought(features, Fault.class);
         return command(
@@ -138,7 +146,7 @@ final class Generator {
     /** No two rows of a lot have the same price, reference or line. */
     private List<Row> newFile(Verb verb) {
         List<Row> rows = new ArrayList<>();
-        int count = verb == Verb.SET && chance(12) ? 0 : has(Feature.SEVERAL, 45) ? random.nextInt(2, 4) : 1;
+        int count = verb == Verb.SET && chance(12) ? 0 : has(Feature.SEVERAL, isCrowded() ? 75 : 45) ? random.nextInt(2, 4) : 1;
         for (int i = 0; i < count; i++) {
             String lot = pick(lots);
             Row row = new Row(
@@ -196,7 +204,9 @@ final class Generator {
         return new Row(bid.lot(), ask, chance(75) ? bid.reference() : "", 0, deposit, Ask.NONE);
     }
 
-    private boolean mayRepeat(Verb verb) {
+    private boolean isCrowded() { return features.contains(Feature.CROWDED); }
+
+private boolean mayRepeat(Verb verb) {
         return verb == Verb.SET || features.contains(Feature.REPEATS);
     }
 

@@ -1,5 +1,7 @@
 package gavel.oracle;
 
+import gavel.oracle.history.Answer.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
 import static gavel.oracle.Transcript.check;
 
 import org.junit.jupiter.api.Test;
@@ -86,5 +88,23 @@ class OrderOfInstructionsTest {
                 main slow_questions> withdraw north a
                 stands nothing
                 """);
+    }
+
+
+    @Test
+    void everyListFailsUntilAChangeThatCouldNotBeOrderedIsGivenAgain() {
+        assertThat(Oracle.play(Transcript.steps("""
+                main> place north 30
+                other> replace north 90
+                restart
+                main outage> replace north 20
+                main> resend
+                main> list
+                main java> list
+                main> replace north 20
+                main> list
+                """)))
+                .extracting(step -> step.answer().verdict())
+                .endsWith(Verdict.FAILED, Verdict.FAILED, Verdict.CONFIRMED, Verdict.CONFIRMED);
     }
 }

@@ -22,7 +22,9 @@ public enum Fault {
     /** Requests wait until the next step is over. */
     STALLED,
     /** The machine sleeps from the command's start until the next step is over, and its stopwatch stands still. */
-    ASLEEP;
+ASLEEP,
+/** A half-written key file turns up in the folder once an entry has been sent, and stays until the command ends. */
+DAMAGED_KEY;
 
     /** Whether every request is answered while the command waits, and nothing else happens meanwhile. */
     public boolean isFair() {
@@ -31,7 +33,7 @@ public enum Fault {
 
     /** Whether the command may have to go by its folder. */
     public boolean blinds() {
-        return this != NONE && this != HELD && this != HELD_COMMIT && this != LOST_RECEIPT;
+        return this != NONE && this != HELD && this != HELD_COMMIT && this != LOST_RECEIPT && this != DAMAGED_KEY;
     }
 
     public boolean overlapsNext() {

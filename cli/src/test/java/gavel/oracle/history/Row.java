@@ -10,7 +10,10 @@ import java.util.stream.Stream;
  * @param slotOf it names a bid by the slot that the trader was last shown for this ask on the lot, written @30x70
  */
 public record Row(String lot, Ask ask, String reference, int line, int deposit, Ask slotOf) {
-    public static final String WHOLE = "north";
+    /** In place of a reference, it has a sealer make a plain bid. */
+public static final String UNDATED = "undated";
+
+public static final String WHOLE = "north";
     public static final String DIVISIBLE = "DE";
     public static final List<String> LOTS = List.of(WHOLE, DIVISIBLE);
 

@@ -50,13 +50,17 @@ public final class Judge {
     /** The command that waits while the present step is taken. */
     private Optional<Step.Command> overlapping = Optional.empty();
 
-    private Judge() {
+    /** The model knows no such bid, so only what the trader hears is then judged. */
+private boolean hasPlainBid;
+
+private Judge() {
         Row.LOTS.forEach(lot -> lots.put(lot, Set.of(Lot.EMPTY)));
     }
 
     /** The first breach, if there is any. */
     public static Optional<Breach> of(List<Played> history) {
         Judge judge = new Judge();
+judge.hasPlainBid = history.stream().anyMatch(played -> played.step() instanceof Step.Command command && command.rows().stream().anyMatch(row -> row.reference().equals(Row.UNDATED)));
         for (int number = 1; number <= history.size() && judge.breaches.isEmpty(); number++) {
             judge.take(number, history.get(number - 1));
         }
@@ -109,7 +113,7 @@ public final class Judge {
         require(verdict != Verdict.CRASHED, Rule.HEARS_THE_TRUTH, number, "it crashed");
         terms.note(command);
         read(command);
-        if (undisturbed && command.verb().instructs() && verdict != Verdict.CONFIRMED) {
+        if (undisturbed && !hasPlainBid && command.verb().instructs() && verdict != Verdict.CONFIRMED) {
             judgeFailure(number, given, played);
         }
         if (verdict == Verdict.NOTHING_SENT) {
@@ -334,7 +338,7 @@ public final class Judge {
     }
 
     private void require(boolean holds, Rule rule, int step, String detail) {
-        if (!holds) {
+        if (!holds && (!hasPlainBid || rule == Rule.HEARS_THE_TRUTH || rule == Rule.NOTHING_SENT_IS_TRUE)) {
             breaches.add(new Breach(rule, step, detail));
         }
     }

@@ -86,7 +86,9 @@ final class PaperGround implements Ground {
     }
 
     @Override
-    public void endPrograms(Step.Machine machine, List<Door> doors) {
+    public void onDamage(Step.Machine machine, Runnable damage) { computer(machine).uplink.damage = damage; }
+
+    @Override public void endPrograms(Step.Machine machine, List<Door> doors) {
         Computer computer = computer(machine);
         computer.resident.stop();
         computer.resident = simulation.new Program(computer.clocks);

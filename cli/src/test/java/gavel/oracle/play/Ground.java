@@ -37,6 +37,9 @@ public interface Ground {
     /** Begins a command under its fault. What it returns ends a fault that overlaps the next step, and waits for the answer. */
     Supplier<Ending> start(Step.Command command, Supplier<Answer> work);
 
+    /** Says what {@link gavel.oracle.history.Fault#DAMAGED_KEY} does. Only simulated machines have that fault. */
+    default void onDamage(Step.Machine machine, Runnable damage) {}
+
     void endPrograms(Step.Machine machine, List<Door> doors);
 
     /** Does an event's part that is neither an order nor a change to a folder. */

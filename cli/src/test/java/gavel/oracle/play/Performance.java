@@ -1,5 +1,8 @@
 package gavel.oracle.play;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.file.Files;
 import gavel.client.trader.AccountFolder;
 import gavel.crypto.sign.SigningKey;
 import gavel.oracle.history.Answer;
@@ -91,7 +94,7 @@ public final class Performance {
         if (step instanceof Step.Event event) {
             undergo(event);
         } else if (step instanceof Step.Command command && findSlots(command, slots)) {
-            end = ground.start(command, () -> door(command).give(command, slots));
+            end = ground.start(command, () -> give(command, slots));
             if (command.fault().overlapsNext() && steps.hasNext()) {
                 Supplier<Ground.Ending> later = end;
                 take(steps, () -> {
@@ -124,6 +127,19 @@ public final class Performance {
                 .filter(row -> row.slotOf().isPresent())
                 .forEach(row -> slots.put(row, slotsByWords.getOrDefault(row.lot() + " " + row.slotOf(), "")));
         return !slots.containsValue("");
+    }
+
+    private Answer give(Step.Command command, Map<Row, String> slots) {
+        Path damaged = folders.get(command.machine()).resolve("key-99.json");
+        ground.onDamage(command.machine(), () -> {
+            try { Files.writeString(damaged, "{"); } catch (IOException e) { throw new UncheckedIOException(e); }
+        });
+        try {
+            return door(command).give(command, slots);
+        } finally {
+            ground.onDamage(command.machine(), () -> {});
+            var _ = damaged.toFile().delete();
+        }
     }
 
     private Door door(Step.Command command) {

@@ -47,7 +47,7 @@ record SealerDoor(Path clusterFile, Path folder) implements Door {
         int lot = Row.LOTS.indexOf(row.lot());
         Money amount = Performance.euros(row.ask().price());
         Money deposit = Performance.euros(Performance.DEPOSIT);
-        if (row.reference().equals("undated")) {
+        if (row.reference().equals(Row.UNDATED)) {
             return bidding.sealer()
                     .bids(
                             List.of(new Sealer.Draft(bidder, lot, amount, deposit, Optional.empty())),

@@ -100,15 +100,13 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                 .min(Comparator.naturalOrder()));
     }
 
-    /** Its commit will never be sent, so the folder need keep no funds for it. */
+    /** Its commit will never be sent, so the folder need keep neither funds nor a doubt for it. */
     private void giveUp() {
         OwnAuction auction = stored.auction();
         var _ = auction.trader.stores.look(() -> {
-            Optional<Word> bid = stored.sealed().stream()
-                    .filter(word -> !word.isWithdrawal())
-                    .findFirst();
-            bid.ifPresent(word -> auction.store.learn(new Fact.Excluded(word.slot)));
-            return bid;
+            Word member = stored.sealed().getFirst();
+auction.store.learn(new Fact.Excluded(member.slot));
+return member;
         });
     }
 

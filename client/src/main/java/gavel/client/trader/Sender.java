@@ -108,8 +108,7 @@ final class Sender {
     void lookUp(Progress progress) {
         collect();
         List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
-                .filter(word -> !word.hasFailed())
-                .map(Word::witness)
+                .map(Word::witness).filter(word -> !word.hasFailed())
                 .distinct()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .toList());

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.wish;
@@ -186,6 +187,19 @@ class OrderTest {
         main.send(replace("a", 190));
         assertThat(auction.standing()).containsExactly("north 190");
         auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+
+    @Test
+    @ExpectedToFail(value = "both reads agree with a stopwatch that was slewed there and back", withExceptions = AssertionError.class)
+    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
+        main.gained = Duration.ofSeconds(10);
+        main.send(Way.OUTAGE, replace("a", 190));
+        other.send(replace("a", 50));
+        auction.pass(Duration.ofMinutes(2));
+        main.gained = Duration.ZERO;
+        main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
     }
 }
