@@ -32,7 +32,7 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
         Moment given = origin.given();
         Origin.Unread unread = origin.unread().orElseThrow();
         if (unread.hasEstimate()) {
-            return agreed(unread.dateNs(), given, later).map(it -> new Hindsight(Math.min(it.earliestNs, lost(unread.dateNs(), given, before, later).earliestNs + SHORTEST_COMMAND.toNanos()), it.latestNs, it.grade))
+            return agreed(unread.dateNs(), given, later)
                     .or(() -> Optional.of(lost(unread.dateNs(), given, before, later)));
         }
         // What looked like a sleep was a setting of the wall clock, if the stopwatch has counted all the time between
