@@ -12,13 +12,13 @@ dated after its start. So in doubt an entry takes the earliest date, and stays u
 - Honest validators' clocks are right, as everywhere in the promises. Their spread is dealt with below.
 - A machine's stopwatch runs within a tenth of the true rate, which is the most that Linux lets a time service slew it. It may also stand still for any time, with the
   wall clock, as in a paused virtual machine, or without it, as in sleep. The wall clock may be set to anything.
-- For a stored instruction only: two faults of a machine's clocks do not cancel each other to within a second.
+- For a stored instruction only: the stopwatch's errors before and after it do not cancel to within a second. [That can fail](#what-cannot-be-ordered).
 
 ## A command that reads
 
 A validator reads its clock between a question and its answer. If the question was asked after the command began, that clock lies inside the command. So does
 that clock less eight ninths of the stopwatch's count from the start to the question, whatever the stopwatch did. That is the date (`Timing`), and it is the least over all readings since
-the start. Liars cannot move the figure outside the honest clocks. A book that had to go without such a reading is set a second time once it has one, and only that confirms it. `Bidding.revision` asks each time.
+the start. Liars cannot move the figure outside the honest clocks. A book that had to go without such a reading is set a second time once it has one, and only that confirms it. Its first commit's stamp serves as a reading, since validators also gave that inside the command. `Bidding.revision` asks each time.
 
 The read may show another machine's word. The start also has a lower bound, which allows for slow answers, a slow stopwatch, any sleep, and the time that a call lay in the desk's socket.
 
@@ -73,6 +73,20 @@ above B's. In the first world the earlier start then wins. There the commands ov
 - Otherwise one of the two stands, and it is the same for every reader.
 
 The same two worlds show why a command with slow answers must sometimes refuse, though the other machine's word was in truth the earlier.
+
+## What cannot be ordered
+
+In each of these, two worlds give a machine the same messages and the same readings of its clocks, and the right order differs. Each has a marked test.
+
+| case | the two worlds | what Gavel does |
+| --- | --- | --- |
+| slow answers, just after another machine's change | as above | It sends nothing and fails. |
+| a stored change after a restart | The next read comes 30 s later by the stopwatch, and shows a word that is 32 s old. If the stopwatch was true, that word came first. If it lost a tenth, it came second. No earlier read has this stopwatch, and the wall clock is slewed with it. | The other word stands, and every list fails until the trader decides. |
+| a stored change, where both reads bear out the stopwatch | The stopwatch was true. Or it gained 10 s before the change, and a time service slewed that off before the next read. A word dated 5 s before the change came first in one, and second in the other. | It believes the stopwatch, and in the second world displaces a confirmed word. |
+
+The last is a guess, and the alternative was built: to doubt every word within a ninth of the time to the nearer read. That passed the test, and was taken back. With sound clocks and an hour's outage, a change would
+lose to a colleague's from up to three minutes before it, and an unattended desk would pay the old price. That takes one ordinary fault, where the bug takes three. A clock that no time service slews, such as Linux's
+`CLOCK_MONOTONIC_RAW`, would tell the worlds apart in the last two rows. It is untried, since Java reads it only by a native call.
 
 ## A second reading
 

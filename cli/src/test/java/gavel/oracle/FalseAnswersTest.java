@@ -1,12 +1,12 @@
 package gavel.oracle;
 
-import gavel.oracle.history.Answer.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static gavel.oracle.Transcript.check;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Answer.Verdict;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a command says of its own outcome is true. */
 class FalseAnswersTest {
@@ -95,7 +95,6 @@ class FalseAnswersTest {
                 main> place north 20
                 """);
     }
-
 
     @ParameterizedTest
     @ValueSource(strings = {"set", "set north 20"})

@@ -72,10 +72,10 @@ enum Feature {
 
     /** From their names, as in "books two_machines", or from "all". */
     static Set<Feature> parse(String names) {
-        return names.equals("all")
-                ? EnumSet.complementOf(EnumSet.copyOf(ON_REQUEST))
-                : Stream.of(names.toUpperCase(Locale.ROOT).split("[ ,]+"))
-                        .map(Feature::valueOf)
-                        .collect(Collectors.toSet());
+        return Stream.of(names.toUpperCase(Locale.ROOT).split("[ ,]+"))
+                .flatMap(name -> name.equals("ALL")
+                        ? EnumSet.complementOf(EnumSet.copyOf(ON_REQUEST)).stream()
+                        : Stream.of(valueOf(name)))
+                .collect(Collectors.toSet());
     }
 }

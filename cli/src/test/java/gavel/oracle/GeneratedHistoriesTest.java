@@ -20,6 +20,9 @@ class GeneratedHistoriesTest {
                 "references several books two_machines backups postponements dropped_lots bars lost_receipts",
                 "all",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
+                "books references damaged_keys",
+                "plain_bids two_machines outages",
+                "crowded lines several references slots books postponements",
             })
     void theTraderPaysWhatItMeant(String features) {
         check(Oracle.MONEY, features);

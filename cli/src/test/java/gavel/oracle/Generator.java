@@ -56,7 +56,9 @@ final class Generator {
                 .sorted()
                 .filter(feature -> Feature.ON_REQUEST.contains(feature) || chance(allowed.size() > 12 ? 45 : 90))
                 .collect(Collectors.toSet());
-        lots = has(Feature.CURVES, 100) ? pick(List.of(List.of(Row.DIVISIBLE), isCrowded() ? List.of(Row.DIVISIBLE) : Row.LOTS)) : List.of(Row.WHOLE);
+        lots = has(Feature.CURVES, 100)
+                ? pick(List.of(List.of(Row.DIVISIBLE), isCrowded() ? List.of(Row.DIVISIBLE) : Row.LOTS))
+                : List.of(Row.WHOLE);
     }
 
     static List<Step> history(Set<Feature> allowed, long seed) {
@@ -84,8 +86,11 @@ final class Generator {
             return event(pick(events));
         }
         if (has(Feature.PLAIN_BIDS, 35)) {
-            Command sealed = (Command) Step.parse("other sealer> " + (stated.isEmpty() ? "add north 90 " + Row.UNDATED : "withdraw north"));
-            sealed.rows().stream().filter(row -> row.ask().isPresent()).forEach(row -> stated.add(Row.parseAll("north 90").getFirst()));
+            Command sealed = (Command) Step.parse(
+                    "other sealer> " + (stated.isEmpty() ? "add north 90 " + Row.UNDATED : "withdraw north"));
+            sealed.rows().stream()
+                    .filter(row -> row.ask().isPresent())
+                    .forEach(row -> stated.add(Row.parseAll("north 90").getFirst()));
             return sealed;
         }
         List<Fault> faults = Feature.brought(features, Fault.class);
@@ -124,7 +129,7 @@ final class Generator {
         Via via = isOnlyALine && fault == Fault.NONE && has(Feature.SEALERS, 70)
                 ? Via.SEALER
                 : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
-        return new Command(machine, via, fault, verb, rows);
+        return new Command(machine, via, fault == Fault.DAMAGED_KEY && !verb.instructs() ? Fault.NONE : fault, verb, rows);
     }
 
     private Verb verb() {
@@ -146,12 +151,14 @@ final class Generator {
     /** No two rows of a lot have the same price, reference or line. */
     private List<Row> newFile(Verb verb) {
         List<Row> rows = new ArrayList<>();
-        int count = verb == Verb.SET && chance(12) ? 0 : has(Feature.SEVERAL, isCrowded() ? 75 : 45) ? random.nextInt(2, 4) : 1;
+        int count = verb == Verb.SET && chance(12)
+                ? 0
+                : has(Feature.SEVERAL, isCrowded() ? 75 : 45) ? random.nextInt(2, 4) : 1;
         for (int i = 0; i < count; i++) {
             String lot = pick(lots);
             Row row = new Row(
                     lot,
-                    ask(lot, mayRepeat(verb) ? 0 : steps.size()),
+                    ask(lot, mayRepeat(verb) ? 0 : isCrowded() ? steps.size() % 10 : steps.size()),
                     has(Feature.REFERENCES, 65) ? REFERENCES.get(lot).get(chance(70) ? 0 : 1) : "",
                     0,
                     deposit(),
@@ -174,6 +181,14 @@ final class Generator {
     }
 
     private List<Row> again(List<Row> file) {
+        if (has(Feature.CROWDED, 50)) {
+            // The same bids on each other's lines, or without their references.
+            return chance(50)
+                    ? numbered(file.reversed())
+                    : file.stream()
+                            .map(row -> new Row(row.lot(), row.ask(), "", row.line(), row.deposit(), Ask.NONE))
+                            .toList();
+        }
         return has(Feature.LINES, 30) ? numbered(file) : file;
     }
 
@@ -204,9 +219,11 @@ final class Generator {
         return new Row(bid.lot(), ask, chance(75) ? bid.reference() : "", 0, deposit, Ask.NONE);
     }
 
-    private boolean isCrowded() { return features.contains(Feature.CROWDED); }
+    private boolean isCrowded() {
+        return features.contains(Feature.CROWDED);
+    }
 
-private boolean mayRepeat(Verb verb) {
+    private boolean mayRepeat(Verb verb) {
         return verb == Verb.SET || features.contains(Feature.REPEATS);
     }
 

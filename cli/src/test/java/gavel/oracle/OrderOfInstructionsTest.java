@@ -1,9 +1,9 @@
 package gavel.oracle;
 
-import gavel.oracle.history.Answer.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
 import static gavel.oracle.Transcript.check;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Answer.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -90,7 +90,6 @@ class OrderOfInstructionsTest {
                 """);
     }
 
-
     @Test
     void everyListFailsUntilAChangeThatCouldNotBeOrderedIsGivenAgain() {
         assertThat(Oracle.play(Transcript.steps("""
@@ -106,5 +105,16 @@ class OrderOfInstructionsTest {
                 """)))
                 .extracting(step -> step.answer().verdict())
                 .endsWith(Verdict.FAILED, Verdict.FAILED, Verdict.CONFIRMED, Verdict.CONFIRMED);
+    }
+
+    @Test
+    void aBookThatGetsNoTimeIsDatedByItsReceipt() {
+        check("""
+                main> place north 42
+                slew
+                other> replace north 50
+                main unread> set north 30 #2
+                stands north 30
+                """);
     }
 }

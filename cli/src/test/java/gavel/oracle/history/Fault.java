@@ -22,9 +22,9 @@ public enum Fault {
     /** Requests wait until the next step is over. */
     STALLED,
     /** The machine sleeps from the command's start until the next step is over, and its stopwatch stands still. */
-ASLEEP,
-/** A half-written key file turns up in the folder once an entry has been sent, and stays until the command ends. */
-DAMAGED_KEY;
+    ASLEEP,
+    /** A half-written key file turns up in the folder once an entry has been sent, and stays until the command ends. */
+    DAMAGED_KEY;
 
     /** Whether every request is answered while the command waits, and nothing else happens meanwhile. */
     public boolean isFair() {

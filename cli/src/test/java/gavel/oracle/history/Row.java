@@ -11,9 +11,9 @@ import java.util.stream.Stream;
  */
 public record Row(String lot, Ask ask, String reference, int line, int deposit, Ask slotOf) {
     /** In place of a reference, it has a sealer make a plain bid. */
-public static final String UNDATED = "undated";
+    public static final String UNDATED = "undated";
 
-public static final String WHOLE = "north";
+    public static final String WHOLE = "north";
     public static final String DIVISIBLE = "DE";
     public static final List<String> LOTS = List.of(WHOLE, DIVISIBLE);
 

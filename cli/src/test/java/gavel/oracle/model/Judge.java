@@ -51,16 +51,21 @@ public final class Judge {
     private Optional<Step.Command> overlapping = Optional.empty();
 
     /** The model knows no such bid, so only what the trader hears is then judged. */
-private boolean hasPlainBid;
+    private boolean hasPlainBid;
 
-private Judge() {
+private boolean hasUnreadableBid;
+
+    private Judge() {
         Row.LOTS.forEach(lot -> lots.put(lot, Set.of(Lot.EMPTY)));
     }
 
     /** The first breach, if there is any. */
     public static Optional<Breach> of(List<Played> history) {
         Judge judge = new Judge();
-judge.hasPlainBid = history.stream().anyMatch(played -> played.step() instanceof Step.Command command && command.rows().stream().anyMatch(row -> row.reference().equals(Row.UNDATED)));
+        judge.hasPlainBid = history.stream()
+                .anyMatch(played -> played.step() instanceof Step.Command command
+                        && command.rows().stream()
+                                .anyMatch(row -> row.reference().equals(Row.UNDATED)));
         for (int number = 1; number <= history.size() && judge.breaches.isEmpty(); number++) {
             judge.take(number, history.get(number - 1));
         }
@@ -112,6 +117,7 @@ judge.hasPlainBid = history.stream().anyMatch(played -> played.step() instanceof
         boolean undisturbed = command.fault().isFair() && overlapping.isEmpty();
         require(verdict != Verdict.CRASHED, Rule.HEARS_THE_TRUTH, number, "it crashed");
         terms.note(command);
+hasUnreadableBid |= command.via() == Step.Via.SEALER && command.verb().places() && command.rows().getFirst().line() == 0;
         read(command);
         if (undisturbed && !hasPlainBid && command.verb().instructs() && verdict != Verdict.CONFIRMED) {
             judgeFailure(number, given, played);
@@ -247,7 +253,8 @@ judge.hasPlainBid = history.stream().anyMatch(played -> played.step() instanceof
                 new ArrayList<>(standing.stream().map(Shown::toString).toList());
         for (Shown bid : shown) {
             boolean isTrue = switch (bid.state()) {
-                case STANDS -> unlisted.remove(bid.toString());
+                // Nobody can read the amount of a sealer's bid with no line.
+case STANDS -> unlisted.remove(standing.stream().filter(it -> hasUnreadableBid && !bid.ask().isPresent() && it.slot().equals(bid.slot())).findAny().orElse(bid).toString());
                 case ENDED, WAITING ->
                     standing.stream().noneMatch(it -> it.slot().equals(bid.slot()));
                 case UNCONFIRMED -> true;

@@ -86,9 +86,12 @@ final class PaperGround implements Ground {
     }
 
     @Override
-    public void onDamage(Step.Machine machine, Runnable damage) { computer(machine).uplink.damage = damage; }
+    public void onDamage(Step.Machine machine, Runnable damage) {
+        computer(machine).uplink.damage = damage;
+    }
 
-    @Override public void endPrograms(Step.Machine machine, List<Door> doors) {
+    @Override
+    public void endPrograms(Step.Machine machine, List<Door> doors) {
         Computer computer = computer(machine);
         computer.resident.stop();
         computer.resident = simulation.new Program(computer.clocks);

@@ -33,8 +33,8 @@ final class Uplink {
     private final Map<Entries, Runnable> held = new LinkedHashMap<>();
     private Fault fault = Fault.NONE;
 
-/** Run when an entry that can count is sent under {@link Fault#DAMAGED_KEY}. */
-Runnable damage = () -> {};
+    /** Run when an entry that can count is sent under {@link Fault#DAMAGED_KEY}. */
+    Runnable damage = () -> {};
 
     Uplink(PaperCluster cluster, Simulation.Program validators, Traffic traffic) {
         this.cluster = cluster;
@@ -85,7 +85,9 @@ Runnable damage = () -> {};
         boolean counts = IntStream.range(0, entries.count()).anyMatch(i -> !entries.isMember(i));
         if (fault == Fault.LATE_READ && entries.count() > 0) {
             fault = Fault.NONE;
-        } else if (fault == Fault.DAMAGED_KEY && counts) { damage.run(); } else if (fault == Fault.LOST_RECEIPT && counts) {
+        } else if (fault == Fault.DAMAGED_KEY && counts) {
+            damage.run();
+        } else if (fault == Fault.LOST_RECEIPT && counts) {
             var _ = cluster.answer(asked);
             fault = Fault.OUTAGE;
         }

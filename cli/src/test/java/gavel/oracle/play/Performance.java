@@ -1,8 +1,5 @@
 package gavel.oracle.play;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.Files;
 import gavel.client.trader.AccountFolder;
 import gavel.crypto.sign.SigningKey;
 import gavel.oracle.history.Answer;
@@ -17,6 +14,9 @@ import gavel.protocol.file.ClusterFile;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.market.Product;
 import gavel.wire.Digest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,7 +132,11 @@ public final class Performance {
     private Answer give(Step.Command command, Map<Row, String> slots) {
         Path damaged = folders.get(command.machine()).resolve("key-99.json");
         ground.onDamage(command.machine(), () -> {
-            try { Files.writeString(damaged, "{"); } catch (IOException e) { throw new UncheckedIOException(e); }
+            try {
+                Files.writeString(damaged, "{");
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         });
         try {
             return door(command).give(command, slots);

@@ -7,6 +7,7 @@ import gavel.client.Times;
 import gavel.client.sheet.Mistakes;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -143,8 +144,9 @@ final class Command {
 
     private Outcome sendStored(Stored stored, Request request, Read read) {
         if (stored.planned().together()) {
+            Moment sent = Moment.now();
             Outcome outcome = new Committing(stored, progress, patience).deliver(request);
-            return wasDated ? outcome : dateBook(stored, request, outcome);
+            return wasDated ? outcome : dateBook(stored, request, outcome, sent);
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -218,11 +220,15 @@ final class Command {
     }
 
     /** A book that went without its date may yet lose to an earlier instruction. So it is confirmed only by a second giving. */
-    private Outcome dateBook(Stored first, Request book, Outcome undated) {
+    private Outcome dateBook(Stored first, Request book, Outcome undated, Moment sent) {
         OwnAuction auction = first.auction();
-        if (undated.caveats().doubt().isPresent()) {
+        Optional<Rank> rank = auction.look(
+                view -> undated.commit().flatMap(view.present().sets()::in).flatMap(Word::rank));
+        if (rank.isEmpty()) {
             return undated;
         }
+        long stampNs = rank.get().stampNs();
+        auction.stamp = Optional.of(new TimeBounds(sent, stampNs - sent.mostNsUntil(Moment.now()), stampNs));
         try {
             requireOpen(auction, book);
             Caller found = caller.found(patience);

@@ -105,8 +105,8 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         OwnAuction auction = stored.auction();
         var _ = auction.trader.stores.look(() -> {
             Word member = stored.sealed().getFirst();
-auction.store.learn(new Fact.Excluded(member.slot));
-return member;
+            auction.store.learn(new Fact.Excluded(member.slot));
+            return member;
         });
     }
 

@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Moment;
+import gavel.client.TimeBounds;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
@@ -31,6 +32,10 @@ final class OwnAuction {
     final Stores.Store store;
     final Sender sender;
     final Survey survey;
+
+    /** The time by a book's receipt, for a request that has had no other. */
+    volatile Optional<TimeBounds> stamp = Optional.empty();
+
     final SweptBooks sweptBooks = new SweptBooks(this);
 
     private final AtomicBoolean finishesBeforeTheClose = new AtomicBoolean();
@@ -261,10 +266,14 @@ final class OwnAuction {
 
     private Timing timing(View view, Survey.Reading reading, Caller caller) {
 
+        List<TimeBounds> readings = Stream.concat(
+                        trader.client.clock().readings().stream(),
+                        stamp.filter(it -> it.isSince(caller.given())).stream())
+                .toList();
         return new Timing(
                 caller,
                 Moment.now(),
-                trader.client.clock().readings(),
+                readings,
                 () -> view.listings().stream().flatMap(Words::readTimes),
                 reading.shortfall().isEmpty());
     }

@@ -108,7 +108,8 @@ final class Sender {
     void lookUp(Progress progress) {
         collect();
         List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
-                .map(Word::witness).filter(word -> !word.hasFailed())
+                .map(Word::witness)
+                .filter(word -> !word.hasFailed())
                 .distinct()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .toList());

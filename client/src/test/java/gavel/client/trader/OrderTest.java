@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.wish;
@@ -19,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of two machines' instructions stands when the main one's clocks stray, or its answers are slow. A step takes a second. */
 @ParameterizedClass
@@ -190,9 +190,10 @@ class OrderTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
-
     @Test
-    @ExpectedToFail(value = "both reads agree with a stopwatch that was slewed there and back", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "both reads agree with a stopwatch that was slewed there and back",
+            withExceptions = AssertionError.class)
     void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
         main.gained = Duration.ofSeconds(10);
         main.send(Way.OUTAGE, replace("a", 190));
