@@ -27,8 +27,8 @@ The model's author had read the bugs' reports.
 | A standing step is called replaced. One's own book is blamed on another machine | yes | |
 | An undated withdrawal loses with no warning | yes | yes |
 | Python lists void bids after the result | yes, by `replay`, on a later build that still had it | |
-| `bid again` calls a standing bid overridden | **no**: it takes six particular steps | yes |
-| A book counts though the desk declined it | **no**: no fault damages a key file | |
+| `bid again` calls a standing bid overridden | **no**: it takes six particular steps, and commoner bugs end longer histories first | yes |
+| A book counts though the desk declined it | yes, with `damaged_keys` | |
 | Python's `book()` hides a pending book. A book that timed out at a stalled desk displaces a later one | **no**: the desk and Python meet no faults | |
 | A numbered row doubles a step. A second bid joins a curve. A relisted lot revives a bid. A bar between listings voids nothing | yes | yes |
 | A price from an outage lands on another bid | yes, once | yes |
@@ -36,12 +36,13 @@ The model's author had read the bugs' reports.
 | A late further bid outlives its correction, or the withdrawal of its reference | yes | yes |
 | A program's new price strips a reference | yes, as a clear change that is then refused | yes |
 | A withdrawal by slot misses a bid that a book moved | **no** | yes, once the model no longer let it lapse |
-| A plain bid is listed as withdrawn | **no**: no generated history has a plain bid | by a test of its own |
+| A plain bid is listed as withdrawn | yes, with `plain_bids` | by a test of its own |
 | A short sleep, a slewed clock, slow answers or yesterday's read misdates a change | yes, all four | yes |
 | The cheapest row, unchanged prices, a guard, and a narrowed range show | yes, by the second run | |
-| A deposit follows the amount after an outage, or under a desk | **no** | |
+| A deposit follows the amount after an outage, or under a desk | after an outage, with `crowded`. **Not** under a desk | |
 
-So it does not yet meet the bar of finding every known bug unaided. Next it needs the desk in simulated time, faults of the folder, and longer histories on one lot.
+So it does not yet meet the bar of finding every known bug unaided. The three features named in the table came later, and each ran on the release's jars for at most 500 histories.
+The desk in simulated time is still missing, since its server has threads and sockets of its own.
 
 ## What it found that was new
 

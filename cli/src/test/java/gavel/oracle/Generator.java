@@ -129,7 +129,8 @@ final class Generator {
         Via via = isOnlyALine && fault == Fault.NONE && has(Feature.SEALERS, 70)
                 ? Via.SEALER
                 : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
-        return new Command(machine, via, fault == Fault.DAMAGED_KEY && !verb.instructs() ? Fault.NONE : fault, verb, rows);
+        return new Command(
+                machine, via, fault == Fault.DAMAGED_KEY && !verb.instructs() ? Fault.NONE : fault, verb, rows);
     }
 
     private Verb verb() {

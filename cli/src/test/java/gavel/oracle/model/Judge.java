@@ -53,7 +53,7 @@ public final class Judge {
     /** The model knows no such bid, so only what the trader hears is then judged. */
     private boolean hasPlainBid;
 
-private boolean hasUnreadableBid;
+    private boolean hasUnreadableBid;
 
     private Judge() {
         Row.LOTS.forEach(lot -> lots.put(lot, Set.of(Lot.EMPTY)));
@@ -117,7 +117,9 @@ private boolean hasUnreadableBid;
         boolean undisturbed = command.fault().isFair() && overlapping.isEmpty();
         require(verdict != Verdict.CRASHED, Rule.HEARS_THE_TRUTH, number, "it crashed");
         terms.note(command);
-hasUnreadableBid |= command.via() == Step.Via.SEALER && command.verb().places() && command.rows().getFirst().line() == 0;
+        hasUnreadableBid |= command.via() == Step.Via.SEALER
+                && command.verb().places()
+                && command.rows().getFirst().line() == 0;
         read(command);
         if (undisturbed && !hasPlainBid && command.verb().instructs() && verdict != Verdict.CONFIRMED) {
             judgeFailure(number, given, played);
@@ -254,7 +256,14 @@ hasUnreadableBid |= command.via() == Step.Via.SEALER && command.verb().places() 
         for (Shown bid : shown) {
             boolean isTrue = switch (bid.state()) {
                 // Nobody can read the amount of a sealer's bid with no line.
-case STANDS -> unlisted.remove(standing.stream().filter(it -> hasUnreadableBid && !bid.ask().isPresent() && it.slot().equals(bid.slot())).findAny().orElse(bid).toString());
+                case STANDS ->
+                    unlisted.remove(standing.stream()
+                            .filter(it -> hasUnreadableBid
+                                    && !bid.ask().isPresent()
+                                    && it.slot().equals(bid.slot()))
+                            .findAny()
+                            .orElse(bid)
+                            .toString());
                 case ENDED, WAITING ->
                     standing.stream().noneMatch(it -> it.slot().equals(bid.slot()));
                 case UNCONFIRMED -> true;
