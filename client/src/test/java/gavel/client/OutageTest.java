@@ -164,6 +164,27 @@ class OutageTest extends OnScriptedCluster {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rowsPastAnAllowanceWaitUntilOthersHaveCountedTheRestUnlessTheCloseIsNear(boolean isNear) {
+        ManualTransport client = new ManualTransport(servers.cluster, SIZE, 1);
+        client.runMs(isNear ? CLOSE_MS - 2_000 - client.nowMs() : 0);
+        client.script = request -> {
+            Answers refusals = refuse(request, Reason.TOO_MANY_BIDS);
+            Answers receipts = acknowledge(request);
+            return request.entries().count() == 1
+                    ? refusals
+                    : new Answers(receipts.certificates(), List.of(receipts.answers().getFirst(), refusals.answers().getLast()));
+        };
+
+        var _ = client.send(Entries.concat(List.of(entry(), entry())));
+        client.runMs(400);
+        assertThat(client.requests.size() > 1).isEqualTo(isNear);
+
+        client.runMs(400);
+        assertThat(client.requests).hasSize(LIARS + 1);
+    }
+
     @Test
     void aClientWhoseValidatorsAreAllFullDialsAnotherAtOnce() {
         for (int seed = 0; seed < SEEDS; seed++) {

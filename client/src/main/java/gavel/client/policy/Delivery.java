@@ -34,6 +34,9 @@ public final class Delivery {
     /** A listing reaches validators one by one, so for this long not knowing the auction is no refusal. */
     private static final long LISTING_LAG_NS = MILLISECONDS.toNanos(2_000);
 
+    /** Validators count the entries in each other's lanes within about so long of their receipts. */
+    private static final long COUNTING_LAG_NS = MILLISECONDS.toNanos(500);
+
     final Errands errands;
     final long startNs;
     final Deadline deadline;
@@ -257,6 +260,13 @@ public final class Delivery {
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));
+        } else if (found.served && found.usedUp && deadline.untilCloseNs() > 10 * COUNTING_LAG_NS) {
+            // Asked at once, the next validator would take as many again.
+            attempts.flying.remove(attempt);
+            attempts.tried = attempts.tried.with(route.validator);
+            if (!isOver()) {
+                rest(COUNTING_LAG_NS, this::sendOne);
+            }
         } else if (found.suspects.isEmpty()) {
             moveOn(attempt);
         } else {

@@ -31,6 +31,9 @@ final class Parcels {
         /** It has no room for some entry's account. */
         boolean full;
 
+        /** Some entry's account has used its allowance or its funds. */
+        boolean usedUp;
+
         /** Negative unless it is busy. */
         int retryAfterMs = -1;
 
@@ -99,6 +102,7 @@ final class Parcels {
                 case Answers.Refused(Reason reason, int _) -> {
                     parcel.refusedBy(validator, reason, routes.transport().monotonicNs());
                     found.refused = true;
+                    found.usedUp |= reason == Reason.TOO_MANY_BIDS || reason == Reason.INSUFFICIENT_FUNDS;
                     found.full |= reason == Reason.NO_ROOM;
                     if (reason == Reason.BAD_SIGNATURE || reason == Reason.BAD_PROOF) {
                         found.suspects.add(parcel);
