@@ -174,7 +174,11 @@ class OutageTest extends OnScriptedCluster {
             Answers receipts = acknowledge(request);
             return request.entries().count() == 1
                     ? refusals
-                    : new Answers(receipts.certificates(), List.of(receipts.answers().getFirst(), refusals.answers().getLast()));
+                    : new Answers(
+                            receipts.certificates(),
+                            List.of(
+                                    receipts.answers().getFirst(),
+                                    refusals.answers().getLast()));
         };
 
         var _ = client.send(Entries.concat(List.of(entry(), entry())));

@@ -100,7 +100,11 @@ final class Conditions {
         }
         // A floor lies one below its sweep, and hides what else was on the line.
         long swept = floors.over(line).map(floor -> floor.revision() + 1).orElse(0L);
-        if (swept > seen) {
+        // A book's own row is only a new price.
+        boolean mayHaveSurvived = lines.top(line)
+                .filter(top -> top.revision() >= swept && top.deposit() != WITHDRAWN)
+                .isPresent();
+        if (swept > seen && !mayHaveSurvived) {
             return swept < revision;
         }
         return lines.top(line)
