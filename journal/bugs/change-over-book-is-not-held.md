@@ -9,4 +9,6 @@ All four validators showed 500 as held. They acknowledged a further bid with a d
 
 **Fix.** It is open.
 
+**Fix.** A sweep no longer makes a change lapse while the line's top is a bid from that book, or a later one. The random histories that had checked `Conditions` had no books.
+
 **Test.** `ChangeOverABookTest`.

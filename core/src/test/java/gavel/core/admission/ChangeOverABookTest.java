@@ -14,7 +14,6 @@ import gavel.protocol.bid.Sealer;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where no entry has a mark, a book's row is only a new price for its line, so a conditional change of that line counts. */
 class ChangeOverABookTest {
@@ -30,7 +29,6 @@ class ChangeOverABookTest {
     }
 
     @Test
-    @ExpectedToFail(value = "any sweep since the bid passes for its end", withExceptions = AssertionError.class)
     void soDoesOneThatSawOnlyTheBid() {
         assertThat(heldCentsIfTheChangeSaw(BID)).isEqualTo(2_000);
     }
