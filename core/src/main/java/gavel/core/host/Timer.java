@@ -95,7 +95,7 @@ public enum Timer {
      * batch took alone.
      */
     STALL_IF_SLOW(ofSeconds(1)),
-    /** A client's longest wait during bidding, before it is answered {@code Pending}. */
+    /** A client's longest wait during bidding, before it is answered {@code Pending}. Waiting for a turn in an overload does not count. */
     RECEIPT_WAIT(ofSeconds(5)),
     /** The same after the close, when its answer needs the cut. */
     CUT_WAIT(ofSeconds(8)),
