@@ -52,7 +52,11 @@ final class UrgentOrders {
 
     /** The block that a leader proposes before any other. */
     Optional<Body> body() {
-        return held.stream().min(Comparator.comparingLong(Order::issuedNs)).map(order -> new Body(List.of(order)));
+        return held.stream()
+                .sorted(Comparator.comparingLong(Order::issuedNs))
+                .map(order -> new Body(List.of(order)))
+                .filter(body -> !precede(body))
+                .findFirst();
     }
 
     List<Order> all() {
@@ -66,7 +70,9 @@ final class UrgentOrders {
 
     /** Whether the order may do less after this block than before it. */
     boolean defeats(Body body, Order order) {
-        return body.commands().stream().anyMatch(command -> endsItsTime(command, order)) || overtakes(body, order);
+        return body.commands().stream().anyMatch(command -> endsItsTime(command, order))
+                || overtakes(body, order)
+                || cancelsItsAuction(body, order);
     }
 
     /** Whether a suspension or a revocation already comes too late for an auction that closes after its date. */
@@ -102,22 +108,24 @@ final class UrgentOrders {
     }
 
     /**
-     * Only an urgent order that is no younger may end it, since that reaches as many auctions.
+     * Any order on its topic would end it. Only an urgent one that is no younger may, since that reaches as many auctions.
      * The oldest is then in nobody's way, so processes that hold different attempts cannot block each other.
      */
     private boolean overtakes(Body body, Order order) {
         return body.order()
-                .filter(other -> ends(other.instruction(), order.instruction()))
+                .filter(other ->
+                        other.instruction().topic().equals(order.instruction().topic()))
                 .filter(other -> other.issuedNs() > order.issuedNs() || !takesEffect(other))
                 .isPresent();
     }
 
-    /** A cancellation ends a withdrawal of lots too, which a postponement would then list again. */
-    private static boolean ends(Instruction first, Instruction then) {
-        return first.topic().equals(then.topic())
-                || (first instanceof Instruction.Cancel cancel
-                        && then instanceof Instruction.WithdrawLots lots
-                        && cancel.auction().equals(lots.auction()));
+    /** A cancellation of any age would end a withdrawal of lots, which a postponement would then list again. */
+    private static boolean cancelsItsAuction(Body body, Order order) {
+        return order.instruction() instanceof Instruction.WithdrawLots lots
+                && body.order()
+                        .filter(other -> other.instruction() instanceof Instruction.Cancel cancel
+                                && cancel.auction().equals(lots.auction()))
+                        .isPresent();
     }
 
     private boolean takesEffect(Order order) {

@@ -134,6 +134,23 @@ class HeldBarsTest {
     }
 
     @Test
+    void andOfAnEarlierOneThatIsOnlyHeld() {
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        assertThat(cancelAndThenWithdraw(5, 6, 7)).containsOnly(true);
+        net.start(1, 2, 3, 4);
+        net.msUntil(() -> net.log(1).ledger().endedCount() == 1);
+        assertThat(net.log(1).ledger().ended(0).withdrawnLots()).containsExactly(0);
+    }
+
+    @Test
+    void butNobodyWhoHasVotedForTheCancellationClaimsToHoldIt() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        assertThat(cancelAndThenWithdraw(1, 2, 3, 4)).containsOnly(false);
+        net.start(5, 6, 7);
+        net.msUntil(() -> net.log(1).ledger().endedCount() == 1);
+    }
+
+    @Test
     void oneSignedAfterTheCloseHoldsUpNoCut() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         Order late = signed(CLOSE_NS, HEIGHT, REVOKE);
@@ -189,6 +206,12 @@ class HeldBarsTest {
 
     private Order signed(long issuedNs, long height, Instruction instruction) {
         return Order.sign(market.cluster, market.keys.exchange(), issuedNs, new Order.After(height, instruction));
+    }
+
+    private List<Boolean> cancelAndThenWithdraw(int... holders) {
+        hold(signed(CLOSE_NS - 2, HEIGHT, new Instruction.Cancel(market.id("twin"), "Storm")), holders);
+        net.runMs(100);
+        return hold(signed(CLOSE_NS - 1, HEIGHT, new Instruction.WithdrawLots(market.id("twin"), List.of(0))), holders);
     }
 
     private Outcome order(Order order) {
