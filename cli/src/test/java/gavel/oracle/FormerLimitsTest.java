@@ -48,6 +48,29 @@ class FormerLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a lone row above line 1 has a random mark", withExceptions = AssertionError.class)
+    void theSameWordsWithAndWithoutALineStandOnce() {
+        check("""
+                main held> place DE 30x70
+                other> place DE 30x70 #2
+                arrive
+                stands DE 30x70
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "with no reference it ends its line too", withExceptions = AssertionError.class)
+    void aWithdrawalBySlotSparesAnotherBidThatIsOnItsWayToTheLine() {
+        check("""
+                main> place north 30
+                other held> place north 50 b #1
+                main> withdraw north @30
+                arrive
+                stands north 50
+                """);
+    }
+
+    @Test
     void theSameWordsAsASoleAndAFurtherBidStandOnce() {
         check("""
                 main held> place north 90
