@@ -42,6 +42,6 @@ The second reader checked each row of [that table](../docs/promises.md#what-no-d
 | a liar orders equal bids | holds. Its test shows one way to do so, by an earlier stamp, which a design could close. Delay would remain |
 | an order without a quorum | holds |
 | a cancelled auction and 13 liars | holds. One honest validator and 13 liars look like a quorum, which must open |
-| a backdated suspension | holds, as long as an order that 8 hold is to be in time |
+| a backdated suspension | seemed to hold, until another reader [saw a fix](bugs/backdated-suspension.md). It is a known issue again |
 | a repeat on another machine | holds, as long as a first suspension after a close is to succeed |
-| two machines that overspend | holds only so far that one of the two bids must fail. The earlier cut could fix the later auction's deposits and spare them, and its own bid would then be unfunded. The row now says so |
+| two machines that overspend | holds only so far that one of the two bids must fail. The earlier cut could fix the later auction's deposits and spare them, and its own bid would then be unfunded. It is [a known issue again](bugs/credit-limit-takes-later-deposit.md) |

@@ -62,6 +62,8 @@ A row's `replaces` is hashed before that, so the published rows would no longer 
 With no delay, the same three instructions leave the 90, and must: the withdrawal names one bid. The second machine sees the same whether the trader forgot the 90 or relies on it, and so does the tally, which goes by dates and not by arrival.
 Any rule that ends the 90 here therefore ends a bid that was wanted. A withdrawal of the lot does end it. The test now holds all three cases.
 
+A second reader, a model, checked these. The first and the third hold. The second names its own fix, and is rightly a known issue.
+
 ## Costs
 
 - Two rows for one lot can no longer share a reference, even with one amount. A change of either would end both.

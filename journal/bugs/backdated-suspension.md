@@ -11,8 +11,17 @@ No rule of the ledger changed, but a validator on 4.0.0 still takes such an orde
 
 **Tests.** `InsidersTest.aSuspensionThatIsMadeUpInAnOutageAfterTheCloseVoidsNothing`, and `HeldBarsTest`.
 
-## With a liar's help there is no fix
+## With a liar's help it is still open
 
-A validator still takes the order from a peer. Suppose that 8 honest validators held an order before the close, so that the exchange was told it will hold, and that 7 of them are now down.
+A validator still takes the order from a peer. The first argument was that it must. Suppose that 8 honest validators held an order before the close, so that the exchange was told it will hold, and that 7 of them are now down.
 The 14 that are up must publish, and must log it first, on the word of one. They see the same if that one lies and the order is new.
 Asking for 7 witnesses would therefore lose orders that were promised, or stop results with 14 up. `HeldBarsTest.aLiarCannotBringInOneThatIsBackdated` is expected to fail.
+
+A second reader, a model, found that this holds only if the witnesses must be up. They could sign instead:
+
+1. A validator that gets the order in time signs that it did. Seven signatures include an honest one.
+2. The exchange sends the order again with those seven. Only then does a validator hold it, and say so.
+3. From 10 s after the close, a validator prepares a block with such an order only if it has the seven, or is locked on the block.
+
+One holder of 8 could then prove the order's age, and six liars could not. It costs a round trip, and an order that reaches fewer than 7, which is promised nothing today, would always miss.
+It changes the protocol, and has not been built. So this is a known issue, and no limit of every design.

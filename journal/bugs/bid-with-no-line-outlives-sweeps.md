@@ -11,3 +11,5 @@ So no rule is right for both. A bid that is sealed with no clock, or by `Sealer.
 A sweep could end those that were stamped before its date. That was not built, since a client knows only an upper bound of a stamp, and so could not say what stands.
 
 **Tests.** `FormerLimitsTest` and `lines.test.ts`. The two cases with a bid that is truly plain are expected to fail.
+
+A second reader, a model, checked the argument. It holds for a bid that arrives after the sweep. One that had its receipt before could be ended, so this stays a known issue.

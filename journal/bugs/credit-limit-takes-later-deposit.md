@@ -13,3 +13,8 @@ Validators see the same in both cases, and any rule that told them apart would l
 A client that has read both auctions refuses the second bid.
 
 **Test, expected to fail.** `UnhonouredReceiptsTest.aChargeUnderACreditLimitDoesNotTakeALaterAuctionsDeposit`.
+
+**A second reader,** a model, agrees that one of the two bids must fail, but not that it must be this one. A receipt under a limit says nothing about funds, and one for a deposit does. So the first option breaks no promise, and this is a known issue.
+
+The fix that it sees: with its seal of an auction under a limit, a validator also reports how far it has voted in each later auction's lanes. The cut fixes those heights, and the limit leaves out the deposits below them.
+From its seal until the settlement, a validator answers `busy` to new deposits of the accounts that have bid under that limit. That is seconds, but may fall in another auction's last ones. It changes seals, cuts and the audit, and has not been built.

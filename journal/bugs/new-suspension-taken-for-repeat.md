@@ -10,4 +10,6 @@
 
 **Rejected.** With no note at all, [a bar that missed a close](record-missed-bar-exits-0.md) would exit with 0 again.
 
-**Test.** `BarAfterReadmissionTest`.
+**Still open.** To know of a readmission elsewhere, the command would have to ask the cluster for the date of the account's last one, and drop an older note. No route gives that, short of reading the log's blocks.
+
+**Tests.** `BarAfterReadmissionTest`, whose case with another machine is expected to fail.

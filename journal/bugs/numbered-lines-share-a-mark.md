@@ -8,6 +8,6 @@ Found by an independent model tester of marks and stored instructions.
 
 **Fix.** Numbered rows get the marks of their words only in a request that names line 1, as a numbered curve does. Of programs that keep to their own lines only one can. The others get random marks.
 
-**Cost.** As in 4.0.0, a lone bid on line 2 stands beside an unnumbered one with its words, if neither machine saw the other's.
+**Cost.** As in 4.0.0, a lone bid on line 2 stands beside an unnumbered one with its words, if neither machine saw the other's. That is a known issue, marked in `FormerLimitsTest`.
 
 **Test.** `MisreadMarksTest.twoNumberedLinesMayBeginWithOneAmount`.

@@ -28,3 +28,6 @@ One order that both cancels and lists was weighed once [rules could change](../e
 Held through an outage, it could be logged after its new close. The ledger has no clock, so that auction would settle with no bids, publish the reserves and end the traders' waiting bids.
 
 **Test, expected to fail.** `SmallHeapTest.aPostponementIsListedHoweverManyBidsComeBetweenItsOrders`.
+
+**A second reader,** a model, finds that the time can be bounded. The cancellation could name the new close, after which that listing is of no use, and validators could keep the lots' room until then, or until a plain `cancel`.
+Other auctions' bids would have no less room than before the cancellation. That needs a new form of the order, and has not been built. So a fix exists, and this stays a known issue.

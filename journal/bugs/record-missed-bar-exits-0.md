@@ -16,3 +16,5 @@
 
 **No fix for another machine.** If the first attempt reached no validator, the cluster and a second machine are exactly as they would be with no attempt. So the command there cannot exit with 1 for this repeat and with 0 for a routine suspension after a close.
 It names that close in both cases. `MissedBarElsewhereTest` is expected to fail.
+
+A second reader, a model, checked this argument. It holds: the two cases give that machine the same inputs.

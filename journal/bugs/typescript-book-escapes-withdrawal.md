@@ -8,6 +8,6 @@ Found by an independent model tester of marks and stored instructions.
 
 **Fix.** A withdrawal that has read its bid, which has no reference, ends the line too, as in 4.0.0. It goes by the mark alone if the read shows a book's row for that line, and then fails with a warning. TypeScript's sole row keeps the sole bid's mark.
 
-**Cost.** It also ends another bid that is on its way to that line.
+**Cost.** It also ends another bid that is on its way to that line. That is a known issue, marked in `FormerLimitsTest`.
 
 **Test.** The last of `kept-marks.test.ts`.

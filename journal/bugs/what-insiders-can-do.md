@@ -15,3 +15,5 @@ Found by an independent model reader of the promises. [The backdated suspension]
 Promise 6 says that `exchange accounts` waits until `held` covers every receipt. Two such answers, before and after a bid, differ by its deposit, so that promise and a secret deposit exclude each other.
 Rounding or delaying the figure breaks the promise and still shows large deposits. Dropping it would take `free` and the warning of overdrawn accounts from the exchange.
 Neither helps within the fault model, where the exchange may have a validator's help: each validator must see deposits, to check funds. An auction under a credit limit has none to show. Nothing was changed.
+
+A second reader, a model, checked this. It holds while promise 6 gives the exchange `held`. Showing that figure only to the account would stop an exchange that no validator helps, but takes away a released feature. So it stays a known issue.
