@@ -100,3 +100,29 @@ One case each of `WithdrawLotsTest` and `StaleAnswersTest` relied on `postpone` 
 | `close.test.ts` | the same assertion, after a wait for the answer |
 
 `Tdh2Test` has lost the half of a case that checked keys with prepared sums, which [are gone](bugs/weights-read-from-the-cache.md).
+
+## A second reading of the rest
+
+A model that wrote none of these changes read every other test that has changed since the editions came. No fault test has a new limit, timing or seed.
+
+| test | verdict |
+| --- | --- |
+| `RemaindersTest.soDoesThatOfAConfirmedBid` | weaker. The bug was a change by slot. The two cases that were taken out named only the lot, and were right: without them the later 50 lost to an earlier 390. The new test pinned that loss |
+| the oracle's model, on a numbered row above line 1, and on a withdrawal that clears its line | weaker. It allows megawatts to stand twice, and a withdrawal to end a bid that it did not name. Both are now known issues, marked in `FormerLimitsTest` |
+| the rest of the model, and the comparison of two runs | a little looser, for the reasons given above. No mark came off by that: with the old `Change`, `Given` and `Twin`, and without the new allowances for unseen bids, three sets of 60 histories still pass, among them the one that lost its mark. `BlindToAmountsTest` still checks which row takes line 1 |
+| `FormerLimitsTest`, the late further bid | its mark went by a change of the test, and rightly. The old one asked that a withdrawal of one line end another |
+| `PastDaysTest` | its mark went with a larger workload, and the old one would still fail. Rows add up over books, so fewer than 1,000 swept ones stay, and the bug was growth without bound |
+| `LastMomentsTest` | as strict for the Java client, whose `keep` is held by `OutageTest` and `ClientPolicyTest`. A client that does not ask still gets no place |
+| `StandbyTest`, `UnhonouredReceiptsTest`, `InsidersTest` | the same histories, mended in the product. What remains of each has a marked case |
+| `SheetTest` | as strict, for a break that the changelog gives |
+| `DatingTest`, `TwoMachinesTest`, `unread.txt`, `PlannerTest`, `MisreadIntentTest` | other words or verdicts, all true. What stands is unchanged, and the old rules keep the old verdicts |
+| `LaterCreditTest` | it pins the wrong payout under the old rules only, where replay needs it |
+| `OldReferenceTest`, `LedgerModelTest`, `ArchivesTest`, `IdleTablesTest`, `SlowLineTest`, `RollingUpgradeTest`, `MissedBarTest` | stricter |
+| `WithdrawLotsTest`, `StaleAnswersTest`, `HandoverTest`, `Tdh2Test`, the stand-ins that allow for `edition` | as strict |
+| the vectors | those of the wire are unchanged. One of the market has another auction id, since its roster has an edition |
+| the oracle's new features | the old seeds give the same histories. Those with a plain bid are judged only on what the trader hears |
+
+The others only lost a mark, gained cases or followed a signature.
+
+Of the manual's narrower sentences, three had no known issue behind them: the withdrawal that clears its line, and two rows that had gone to "What no design can do",
+on [backdating](bugs/backdated-suspension.md) and [a credit limit](bugs/credit-limit-takes-later-deposit.md). Each has one now.

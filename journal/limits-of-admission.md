@@ -1,6 +1,6 @@
 # What admission cannot mend
 
-Each of these keeps its marked test. The arguments are model-written, and have had no second reader.
+Each of these keeps its marked test. The arguments are model-written, and [a second model](#a-second-reading) has read them.
 
 ## Room
 
@@ -31,3 +31,8 @@ With half of the accounts reading, four cold validators on four shared cores mis
 
 [The last moments](bugs/last-moments.md), [receipts without a quorum](bugs/receipts-without-a-quorum.md), [unrecorded stamps](bugs/unrecorded-stamps-keep-a-start-unready.md), [the warm-up](bugs/warm-up-shares-the-cores.md)
 and [ties](bugs/ties-are-not-exact.md) have earlier attempts and arguments. I read those again, and found no way past them. The one on stamps rules out only a larger bound, and itself names a design that would do.
+
+## A second reading
+
+On paper only. The arguments on a hundred rich accounts, on changes after greedy ones and on a fast clock hold, the first two for a given heap. So does that on a bid that no validator has read.
+The one on a new connection holds only for a trader's first. A later one could show a token in the clear, in its first packet, which would cost a hash to check. The others name a fix or claim none. All stay known issues.

@@ -7,8 +7,6 @@ All four validators showed 500 as held. They acknowledged a further bid with a d
 
 **Cause.** `Conditions.hasLapsed` takes any sweep since the named revision for the bid's end, unless the line's top has a mark. For the tally, a book's row with the same mark, or with none on either, is only a new price.
 
-**Fix.** It is open.
-
 **Fix.** A sweep no longer makes a change lapse while the line's top is a bid from that book, or a later one. The random histories that had checked `Conditions` had no books.
 
 **Test.** `ChangeOverABookTest`.
