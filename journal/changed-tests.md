@@ -60,13 +60,12 @@ The two marked cases of `LastMomentsTest` for an outage and a restart now send t
 | test | was | is |
 | --- | --- | --- |
 | `FormerLimitsTest`, the late further bid | expected a withdrawal of line 1 to end it | expects it to stand, late or not, and a withdrawal of the lot to end it |
-| `RemaindersTest.soDoesThatOfAConfirmedBid` | two cases had a price follow to a book's sole row with no reference, which was the bug | they have a reference. A new test expects the other price to lapse, with a note |
 | `TwoMachinesTest`, placing again beside another machine's bid | expected the held bid to be left out | the same with no reference, and under the old rules. Otherwise its reference has ended it, so it has no row |
 | `DatingTest`, a withdrawal of a bid that had ended | overridden | done under the new rules. The other bid still stands |
 | `PlannerTest`, every mistake | three mistakes | the same three in another order |
 | `unread.txt`, a further bid without a read | said that it is not sent | says that it is unconfirmed. Nothing is charged, as before |
 | the oracle's model | | knows the new slip for numbered curves, and the old one for a doubled amount. A numbered row does not keep a reference that another row has. The answer of a command that overlaps the next does not fix its line, and may confirm what the next brought about |
-| the same, for numbered rows | | one may double an amount with `--further`, from a sealer, or unseen on a line above 1. A withdrawal of a bid with no reference may stop what is on its way to its line. A repeat may place again a bid whose change it cannot see |
+| the same, for numbered rows | | one may double an amount with `--further`, from a sealer, or unseen on a line above 1. A withdrawal of a bid with no reference may stop what is on its way to its line. A repeat may place again a bid whose change it cannot see. A lot also names a book's only bid there |
 | the oracle's comparison of two runs | | ends where a command picks one of a file's rows with no reference, since a keyed hash has shuffled their lines |
 
 ## Marks

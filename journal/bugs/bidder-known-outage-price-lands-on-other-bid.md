@@ -6,8 +6,9 @@
 
 **Cause.** Any book's sole bid on the lot is taken for the one that was changed.
 
-**Fix.** Every bid has [its own mark](../stored-instructions.md), and a change follows only that. The guess is deleted.
+**Fix.** Every bid has [its own mark](../stored-instructions.md), and a change that names a slot follows only that.
 
-**Cost.** A change lapses, with a note, if a book that never saw its bid has set the lot's only one and neither has a reference.
+**Wrong guess.** The first fix also stopped a change that names only the lot from following to a book's only bid there, and two test cases were changed to suit. With a read it would find that bid, so it is no guess.
+A second model's reading of the changed tests caught this, and both the rule and the cases are back.
 
 **Tests.** `WrongBidTest.aPriceFromAnOutageDoesNotLandOnAnotherBid`.

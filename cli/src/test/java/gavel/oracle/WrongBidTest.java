@@ -165,6 +165,37 @@ class WrongBidTest {
     }
 
     @Test
+    void aNewPriceRevivesNoBidThatWasWithdrawnInAnUnreadListing() {
+        check("""
+                main> place north 30
+                other> withdraw north
+                postpone
+                main unread> replace north 20
+                stands nothing
+                """);
+    }
+
+    @Test
+    void anUnchangedRowStaysWhenAnotherTakesItsReference() {
+        check("""
+                main> set north 30 a
+                main> place north 30 #1, north 40 a #2
+                stands north 30, north 40
+                """);
+    }
+
+    @Test
+    void aWithdrawalOfAnotherBidHidesNoBookThatMayYetCount() {
+        check("""
+                main> place north 30 a
+                main held_commit> set north 40 b
+                main> withdraw north a
+                main> list
+                arrive
+                """);
+    }
+
+    @Test
     void aNumberedRowDoesNotDoubleAReference() {
         check("""
                 main> place north 40 a

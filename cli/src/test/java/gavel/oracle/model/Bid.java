@@ -24,6 +24,8 @@ record Bid(Ask ask, String reference, int line, Set<Trait> traits, Set<String> s
         /** A read need not show the last instruction for it, be that its end. */
         UNSEEN,
         REPRICED,
+        /** A book has set it. */
+        BOOKED,
         WAITING
     }
 

@@ -26,8 +26,13 @@ record Change(Given given, Row row) {
         if (withdraws() && row.namesOnlyLot()) {
             return Stream.concat(lapsed, Stream.of(lot.end(_ -> true, given.unseen())));
         }
-        // A lot names the bid that the folder has there.
-        Stream<Bid> standing = fitting.stream().filter(bid -> !row.namesOnlyLot() || given.mayKnow(bid));
+        // A lot names the bid that the folder has there, or a book's only one.
+        Stream<Bid> standing = fitting.stream()
+                .filter(bid -> !row.namesOnlyLot()
+                        || given.mayKnow(bid)
+                        || (fitting.size() == 1
+                                && bid.is(Bid.Trait.BOOKED)
+                                && bid.reference().isEmpty()));
         List<Bid> ended = lot.ended().stream()
                 .filter(bid -> fits(bid) && (row.slotOf().isPresent() || given.mayKnow(bid)))
                 .toList();

@@ -59,7 +59,7 @@ record Manual(Given given, String lotName) {
             lots = lots.flatMap(lot -> bidsOf(row, before)
                     .filter(bid -> lot.such(other -> bid.sharesLine(other) || bid.sharesReference(other))
                             .isEmpty())
-                    .map(lot::plus));
+                    .map(bid -> lot.plus(bid.with(Bid.Trait.BOOKED, true))));
         }
         return lots;
     }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 record Placement(Given given, Row row) {
     /** Whether nothing excuses a refusal. */
     boolean isClear(Lot lot) {
-        List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
+        List<Bid> same = lot.such(this::isRepeated);
         if (!same.isEmpty()) {
             return row.line() == 0 || same.stream().allMatch(bid -> bid.line() == row.line());
         }
@@ -24,7 +24,7 @@ record Placement(Given given, Row row) {
     }
 
     Stream<Lot> outcomes(Lot lot) {
-        List<Bid> same = lot.such(bid -> bid.hasWordsOf(row));
+        List<Bid> same = lot.such(this::isRepeated);
         List<Bid> past = lot.past().stream().filter(bid -> bid.hasWordsOf(row)).toList();
         boolean isMeantAsADouble =
                 (given.command().verb() == Step.Verb.ADD || given.command().via() == Step.Via.SEALER)
@@ -34,7 +34,10 @@ record Placement(Given given, Row row) {
                 ? same.stream()
                         .allMatch(bid -> (bid.is(Bid.Trait.NUMBERED)
                                         || isMeantAsADouble
-                                        || (row.line() > 1 && given.mayMiss(bid)))
+                                        || ((row.line() > 1
+                                                        || !lot.such(this::isOnItsLine)
+                                                                .isEmpty())
+                                                && given.mayMiss(bid)))
                                 && !isOnItsLine(bid))
                 : same.stream().allMatch(this::mayDouble)
                         && (!same.isEmpty() || past.stream().allMatch(given::mayMiss));
@@ -142,6 +145,10 @@ record Placement(Given given, Row row) {
                 && row.line() > 0
                 && row.reference().isEmpty()
                 && other.ask().equals(row.ask());
+    }
+
+    private boolean isRepeated(Bid bid) {
+        return bid.hasWordsOf(row) && !(row.reference().isEmpty() && isNamedByARow(bid));
     }
 
     private boolean isNamedByARow(Bid bid) {

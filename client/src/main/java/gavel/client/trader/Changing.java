@@ -132,6 +132,7 @@ final class Changing {
             // does.
             List<Slip> slips = Stream.of(
                             planner.outOfRange(lot, row.amount(), where).filter(_ -> !sameAmount).stream(),
+                            mayRevive(old).stream(),
                             planner.telling(lot, ask, deposit, where).filter(_ -> !deposit.equals(kept)).stream())
                     .flatMap(some -> some)
                     .toList();
@@ -146,11 +147,22 @@ final class Changing {
         });
     }
 
-    /** A change follows its bid's mark to any line, unless it names the line. */
+    /** No condition can make a change lapse for a withdrawal in a cancelled listing. */
+    private Optional<Slip> mayRevive(Word bid) {
+        return planner.setting
+                .unreadEarlier()
+                .filter(_ -> view.age(bid) > 0 && !planner.setting.timing().read())
+                .map(why -> Planner.slip(Slip.Kind.UNREAD, "earlier", why));
+    }
+
+    /** A change follows its bid to any line if it goes by a reference, or names the lot as that of its only bid. */
     private Reach reach(BidName name, Word bid) {
-        return name.line().isEmpty() && bid.mark != Entries.NO_MARK && !sharesMark(bid)
-                ? Reach.ITS_REFERENCE
-                : Reach.ITS_BID;
+        String lot = bid.id.lot();
+        boolean follows = bid.isNamed()
+                ? name.line().isEmpty() && !sharesMark(bid)
+                : (name.isOnlyLot() || name.equals(BidName.of(lot)))
+                        && view.on(lot).stream().allMatch(line -> line.id().equals(bid.id) || !line.isLive());
+        return follows ? Reach.ITS_REFERENCE : Reach.ITS_BID;
     }
 
     private boolean sharesMark(Word bid) {

@@ -186,7 +186,7 @@ final class Dating {
     /** Whether a read would have found the bid on another line, by its words or its reference, and no mark makes the two one. */
     private boolean doubles(Word word, Word first) {
         int twins = word.origin().unread().orElseThrow().twins();
-        if (twins == 0 || !view.line(word.id).ofBidUpTo(word).stream().allMatch(Word::isOwn)) {
+        if (!view.line(word.id).ofBidUpTo(word).stream().allMatch(Word::isOwn)) {
             return false;
         }
         Map<Boolean, List<Word>> byJoined = view.ofBid(word)
@@ -205,9 +205,11 @@ final class Dating {
         long lines = view.marks(word.id.lot(), word.reference).stream()
                 .mapToLong(name -> census.getOrDefault(new Said(first.amount, name), 0L))
                 .sum();
-        return lines - joined > twins
+        return (twins > 0 && lines - joined > twins)
                 || byJoined.getOrDefault(false, List.of()).stream()
-                        .anyMatch(other -> view.isWanted(other) && !other.amount.equals(word.amount));
+                        .anyMatch(other -> view.isWanted(other)
+                                && (twins == 0 || !other.amount.equals(word.amount))
+                                && !other.hasOriginOf(word));
     }
 
     /** How many of the lot's lines have ever had some words. */

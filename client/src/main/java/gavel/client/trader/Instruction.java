@@ -99,7 +99,9 @@ final class Instruction {
 
     private static Stream<Word> followers(View view, Word word) {
         return word.reaches(Reach.ITS_REFERENCE)
-                ? view.ofBid(word)
+                ? (word.isNamed() || word.isWithdrawal()
+                                ? view.ofBid(word)
+                                : view.wordsOn(word.id.lot()).filter(other -> other.mark != Word.GUARD))
                         .filter(other -> other.hasOriginOf(word) && !other.reaches(Reach.ITS_REFERENCE))
                         .map(other -> lastSealInPlace(view, other))
                         .sorted(Comparator.comparing(other -> other.id.equals(word.id)))
@@ -130,9 +132,7 @@ final class Instruction {
         if (word.isNamed() || word.reaches(Reach.NOTHING)) {
             return asChange(date);
         }
-        List<Word> bids = view.on(word.id.lot()).stream()
-                .flatMap(it -> before(it, date).limit(1).filter(bid -> !bid.isWithdrawal() && isDoubled(bid)))
-                .toList();
+        List<Word> bids = standingAt(date).filter(this::isDoubled).toList();
         return bids.size() == 1 ? over(bids, date) : nothing(Fate.AMBIGUOUS);
     }
 
@@ -140,7 +140,9 @@ final class Instruction {
         if (word.reaches(Reach.ITS_LOT) || word.reaches(Reach.ITS_LINE)) {
             return ending(List.of(word), word.sweeps() ? view.on(word.id.lot()).stream() : Stream.of(line), date);
         }
-        List<Word> bids = word.reaches(Reach.NOTHING) ? List.of() : bidsAt(date);
+        List<Word> bids = word.reaches(Reach.NOTHING)
+                ? List.of()
+                : Optional.of(bidsAt(date)).filter(some -> !some.isEmpty()).orElseGet(() -> soleRowAt(date));
         boolean isAmbiguous = bids.isEmpty() && isLostInABook(date);
         if (view.isByMark(word) && !isAmbiguous) {
             Stream<Word> otherMarks = bids.stream().filter(bid -> bid.mark != word.mark);
@@ -202,6 +204,24 @@ final class Instruction {
                 : bids;
     }
 
+    /** A new amount that named only the lot is also for a book's only bid there, if neither has a reference. */
+    private List<Word> soleRowAt(long date) {
+        if (word.isNamed() || word.isWithdrawal() || !word.reaches(Reach.ITS_REFERENCE)) {
+            return List.of();
+        }
+        List<Word> bids = standingAt(date).limit(2).toList();
+        return bids.stream()
+                .filter(bid -> bids.size() == 1 && !bid.isNamed())
+                .filter(bid -> view.line(bid.id).ofBidUpTo(bid).stream().anyMatch(Word::isInSet))
+                .toList();
+    }
+
+    private Stream<Word> standingAt(long date) {
+        return view.on(word.id.lot()).stream()
+                .flatMap(it -> before(it, date).limit(1))
+                .filter(last -> !last.isWithdrawal());
+    }
+
     /** Whether its bid may live on as a row with no reference. It goes by marks alone. To follow a step whose amount is unchanged would show validators that it is. */
     private boolean isLostInABook(long date) {
         List<Word> before = before(line, date).toList();
@@ -215,9 +235,7 @@ final class Instruction {
         }
         return word.isNamed()
                 ? before.subList(0, at).stream().noneMatch(other -> other.isWithdrawal() || other.isNamed())
-                : before.get(at - 1).isInSet()
-                        && view.on(word.id.lot()).stream()
-                                .anyMatch(it -> before(it, date).limit(1).anyMatch(bid -> !bid.isWithdrawal()));
+                : before.get(at - 1).isInSet() && standingAt(date).findAny().isPresent();
     }
 
     /** Whether the trader has since said what it wants on its line, or of its bid. */

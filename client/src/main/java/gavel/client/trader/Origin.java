@@ -23,7 +23,7 @@ public record Origin(Moment given, Optional<Unread> unread) {
         ITS_LINE,
         /** One that names only a lot also sweeps its other lines. */
         ITS_LOT,
-        /** As {@link #ITS_BID}, on whichever line of the lot its mark is by then. */
+        /** As {@link #ITS_BID}, on whichever line it is by then. A bid with no reference was named as its lot's only one. */
         ITS_REFERENCE
     }
 

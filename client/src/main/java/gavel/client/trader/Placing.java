@@ -458,7 +458,8 @@ final class Placing {
 
         private boolean says(Word word, Wish wish) {
             return word.amount.equals(Optional.of(wish.ask()))
-                    && (wish.isNamedByLine() || marks(wish).contains(word.name()));
+                    && ((wish.isNamedByLine() && !planner.isNamedByARow(word))
+                            || marks(wish).contains(word.name()));
         }
 
         private Set<Long> marks(Wish wish) {

@@ -305,9 +305,11 @@ final class Planner {
                 .flatMap(_ -> view.line(new LineId(wish.lot(), Line.parse(wish.line())))
                         .top())
                 .filter(top -> !top.isWithdrawal())
-                .filter(top -> !givenMarks
-                        .computeIfAbsent(wish.lot(), this::givenMarks)
-                        .contains(top.mark));
+                .filter(top -> !isNamedByARow(top));
+    }
+
+    boolean isNamedByARow(Word bid) {
+        return givenMarks.computeIfAbsent(bid.id.lot(), this::givenMarks).contains(bid.mark);
     }
 
     private Set<Long> givenMarks(String lot) {

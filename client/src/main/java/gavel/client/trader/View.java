@@ -197,7 +197,10 @@ final class View {
                     .filter(word -> isOpen()
                             && !isVoid(word)
                             && Stream.concat(
-                                            line(word.id).firm().stream(),
+                                            line(word.id)
+                                                    .firm()
+                                                    .filter(firm -> !firm.endsOnlyItsBid() || firm.mark == word.mark)
+                                                    .stream(),
                                             present()
                                                     .lines()
                                                     .sweeps(word.id.lot())

@@ -307,7 +307,7 @@ class RemaindersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "a,north,UNREAD", "a,north,NEVER_READ"})
+    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "'',north,UNREAD", "'',north,NEVER_READ"})
     void soDoesThatOfAConfirmedBid(String reference, String name, Way way) {
         other.list();
         main.send(place(wish("north", 100, reference)), Slip.Kind.FURTHER);
@@ -323,11 +323,12 @@ class RemaindersTest {
     }
 
     @Test
-    void butWithNoReferenceABooksRowIsNotTakenForABidThatTheBookNeverSaw() {
+    void butASlotDoesNotNameTheRowOfABookThatNeverSawItsBid() {
         other.list();
         main.send(place("north", 100), Slip.Kind.FURTHER);
+        String slot = main.bids().getFirst().slot().toString();
         other.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 20, ""))));
-        assertThat(verdicts(main.send(Way.UNREAD, replace("north", 390)))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(verdicts(main.send(Way.UNREAD, replace(slot, 390)))).containsExactly(Verdict.OVERRIDDEN);
         assertThat(auction.standing()).containsExactly("north 20");
         assertThat(lapsed()).hasSize(1);
     }
