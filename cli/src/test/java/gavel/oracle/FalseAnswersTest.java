@@ -103,4 +103,14 @@ class FalseAnswersTest {
                 .extracting(step -> step.answer().verdict())
                 .containsExactly(Verdict.CONFIRMED, Verdict.NOTHING_SENT, Verdict.CONFIRMED);
     }
+
+    @Test
+    void aBidThatASlowReadShowsToBeVoidIsNoRepeat() {
+        check("""
+                main> place north 40
+                revoke
+                main slow_answers> place north 40
+                stands north 40
+                """);
+    }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
@@ -456,6 +457,20 @@ class WrongBidTest {
                 main held_commit> set north 40 #1, north 90 a #2
                 other> place north 20 a
                 arrive
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a read of the cancelled listing shows that the bid is void",
+            withExceptions = AssertionError.class)
+    void aChangeWithNoReadDoesNotBringBackAVoidBid() {
+        check("""
+                main> place DE 20x60
+                suspend
+                postpone
+                main late_read> replace DE 20x60
+                stands nothing
                 """);
     }
 }

@@ -385,7 +385,10 @@ final class Command {
                 && (outcome.rows().isEmpty()
                         || outcome.rows().stream().anyMatch(row -> row.verdict() != Outcome.Verdict.DONE))
                 && route(auction, request).info().stage() == Stage.OPEN
-                && auction.look(view -> stored.sealed().stream().anyMatch(word -> !view.counts(word)));
+                && auction.look(view -> Stream.concat(
+                                stored.sealed().stream(),
+                                stored.planned().resends().stream().filter(view::isVoid))
+                        .anyMatch(word -> !view.counts(word)));
     }
 
     /** Gives a request once more, dated when it was first given. It is empty if nothing could be sent. */
