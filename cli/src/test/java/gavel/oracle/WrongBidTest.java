@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
@@ -461,9 +460,6 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a read of the cancelled listing shows that the bid is void",
-            withExceptions = AssertionError.class)
     void aChangeWithNoReadDoesNotBringBackAVoidBid() {
         check("""
                 main> place DE 20x60
