@@ -6,6 +6,7 @@
 
 **Cause.** A refill gives up an archived auction whole, though its peers still hold the rows. Only `archive`, with that process's own file, brings them back.
 
-**Fix.** `ResultCopier` asks every peer for such rows before it does without them. If none has them, that delays readiness by a second for each peer and auction.
+**Fix.** `ResultCopier` asks every peer for such rows before it does without them. At first a peer without them stayed silent for its second. The same tester saw that a year of 4.0.0's archives would then keep a new disk unready for two hours, so such a peer now answers with no pages.
+Nobody is asked while the cluster has 4.0.0's rules, or about an auction that the process has archived itself.
 
-**Test.** `WinnersOnNewDisksTest` shows it.
+**Test.** `WinnersOnNewDisksTest`, and `RefillTest` for the wait.

@@ -23,6 +23,7 @@ public sealed interface ResultMessage extends Message {
     @Tag(152)
     record WantsPages(Digest auction, int lot, int number) implements ResultMessage {}
 
+    /** It has none if they are in the sender's archive. */
     @Tag(153)
     record GivesPages(Digest auction, List<ProvedPage> pages) implements ResultMessage {
         @Override

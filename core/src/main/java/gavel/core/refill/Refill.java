@@ -17,6 +17,7 @@ import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -302,7 +303,10 @@ public final class Refill {
     private void leaveToArchives(Turn current) {
         Archived.TABLE.put(self.store(), true, current.ended.id());
         copier.forgoRows(current.ended.id());
-        copier.serveWinners(current.ended.id());
+        // A peer on 4.0.0 has no such rows, and would not say so.
+        if (log.ledger().rules() != Edition.V4) {
+            copier.seekWinners(current.ended.id());
+        }
         end(current);
     }
 

@@ -47,6 +47,9 @@ public final class ResultCopier {
         /** Whether the result alone will do. */
         boolean rowless;
 
+        /** Whether it asks each peer for rows that name winners, all the same. */
+        boolean seeksWinners;
+
         /** Null before the first question, and while a reply is being stored. */
         @Nullable
         Part asking;
@@ -92,7 +95,7 @@ public final class ResultCopier {
         }
     }
 
-    /** Settles for the result of a wanted auction that is in archives. Rows that name winners it first asks of every peer. */
+    /** Settles for the result of a wanted auction, because its rows are in archives. */
     public void forgoRows(Digest auction) {
         Copy copy = wanted.get(auction);
         if (copy != null) {
@@ -100,8 +103,13 @@ public final class ResultCopier {
         }
     }
 
-    /** Has an archived auction's rows served, if they name its winners and are all here. */
-    public void serveWinners(Digest auction) {
+    /** For an auction that has just been left to the archives. Peers may still have the rows that name its winners. */
+    public void seekWinners(Digest auction) {
+        Optional.ofNullable(wanted.get(auction))
+                .ifPresentOrElse(copy -> copy.seeksWinners = true, () -> serveWinners(auction));
+    }
+
+    private void serveWinners(Digest auction) {
         if (namesWinnersInRows(auction) && results.hasSignedRows(auction)) {
             Archived.WITH_ROWS.put(self.store(), true, auction);
             self.store().afterSync(() -> {});
@@ -138,6 +146,8 @@ public final class ResultCopier {
                 serve(
                         from,
                         () -> results.pages(auction, lot, number, Integer.MAX_VALUE, Results.MAX_PAGES)
+                                .or(() -> Optional.of(List.<ProvedPage>of())
+                                        .filter(_ -> Archived.has(self.store(), auction)))
                                 .map(pages -> new ResultMessage.GivesPages(auction, pages)));
             case ResultMessage.GivesResult(CertifiedResult result) -> onResult(from, result);
             case ResultMessage.GivesPages(Digest auction, List<ProvedPage> pages) -> onPages(from, auction, pages);
@@ -175,7 +185,7 @@ public final class ResultCopier {
                 return;
             }
             wanted.remove(copy.auction);
-            if (copy.rowless) {
+            if (copy.seeksWinners) {
                 serveWinners(copy.auction);
             }
             results.announce(copy.auction);
@@ -192,8 +202,13 @@ public final class ResultCopier {
             return Optional.of(new Part.TheResult(copy.auction));
         }
         boolean forgoes = copy.rowless
-                && (!namesWinnersInRows(copy.auction)
-                        || misses(copy) >= self.cluster().size() - 1);
+                && (!copy.seeksWinners
+                        || !namesWinnersInRows(copy.auction)
+                        || misses(copy)
+                                >= Math.max(
+                                                self.cluster().quorum(),
+                                                self.liveness().living().size())
+                                        - 1);
         return forgoes || results.hasSignedRows(copy.auction)
                 ? Optional.empty()
                 : Optional.of(new Part.Pages(copy.auction, copy.nextLot, copy.nextNumber));
@@ -219,6 +234,10 @@ public final class ResultCopier {
 
     private void onPages(Peer from, Digest auction, List<ProvedPage> pages) {
         Copy copy = wanted.get(auction);
+        if (copy != null && copy.seeksWinners && pages.isEmpty()) {
+            fetcher.refused(new Part.Pages(auction, copy.nextLot, copy.nextNumber), from);
+            advance();
+        }
         // A late copy of earlier pages is no forgery, and must not count against the peer's present turn.
         if (copy == null || pages.isEmpty() || pages.getFirst().path().index() != copy.nextLeaf) {
             return;

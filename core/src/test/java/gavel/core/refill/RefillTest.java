@@ -10,6 +10,7 @@ import gavel.core.host.Table;
 import gavel.core.lane.ShardLimits;
 import gavel.core.log.ControlLog;
 import gavel.core.message.RefillMessage;
+import gavel.core.message.ResultMessage;
 import gavel.core.opening.Opening;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
@@ -18,6 +19,7 @@ import gavel.protocol.ledger.OrderMemory;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Result;
 import gavel.wire.Digest;
 import java.util.List;
@@ -115,14 +117,37 @@ class RefillTest {
         assertThat(refill.isIdle()).as("idle, without even the result").isFalse();
     }
 
+    @Test
+    void winnersThatNoPeerHasAreGivenUpWithoutAWaitForEach() {
+        storeTheResult(new LotResult(
+                "cable",
+                Optional.empty(),
+                Optional.empty(),
+                0,
+                Optional.of(LotResult.Cleared.NOTHING),
+                Optional.empty()));
+        Self self = KEYS.self(21, host);
+        ResultCopier copier = new ResultCopier(self, new Results(self));
+        copier.want(AUCTION);
+        copier.forgoRows(AUCTION);
+        copier.seekWinners(AUCTION);
+        copier.tick();
+        assertThat(copier.isIdle()).isFalse();
+
+        for (int round = 0; round < 20; round++) {
+            self.others().forEach(peer -> copier.onMessage(peer, new ResultMessage.GivesPages(AUCTION, List.of())));
+        }
+        assertThat(copier.isIdle()).isTrue();
+    }
+
     private void storeTheOpening() {
         new Table<>("opening.finished", Long.class).put(host, 0L, AUCTION);
         host.runMs(1);
         assertThat(Opening.isStored(host, AUCTION)).isTrue();
     }
 
-    private void storeTheResult() {
-        Result result = new Result(AUCTION, List.of(Digest.ZERO), List.of());
+    private void storeTheResult(LotResult... lots) {
+        Result result = new Result(AUCTION, List.of(Digest.ZERO), List.of(lots));
         new Table<>("result", CertifiedResult.class)
                 .put(host, new CertifiedResult(result, new Certificate(List.of())), AUCTION);
         host.runMs(1);
