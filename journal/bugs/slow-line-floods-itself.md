@@ -36,7 +36,7 @@ At 3 Mbit/s the TypeScript client read 20,000 lots from seven validators in 14 s
 ## The 30 s, and the same listing twice
 
 With 4 validators behind 600 kbit/s, `bid place` on a listing of 2 MB exited with 3 after 30 s. `Futures.await` now begins its time anew whenever an honest reply is seen to be arriving (`SlowLine`).
-A log of the requests then showed that one command fetched the listing twice, the second time just as the first ended. A client now shares a download among its readers, and keeps it for 5 s.
+A log of the requests then showed that one command fetched the listing twice, the second time just as the first ended. A client now shares a download among its readers, and keeps the latest.
 At first I had counted four fetches, but that log also had another process's requests.
 
 The copies stay. To stop reading all but the quickest would save time and change no answer, and was not built. A change still waits only 30 s for the account's own entries.

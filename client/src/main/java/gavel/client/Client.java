@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One party's own connections to the cluster. It is thread-safe and no method blocks. Futures complete on the library's
@@ -27,7 +28,9 @@ public final class Client implements AutoCloseable {
     final QuestionSignatures questionSignatures = new QuestionSignatures();
 
     /** By auction, and by whether the reader takes a doubt. */
-    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> recentListings = new ConcurrentHashMap<>();
+    final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
+
+    volatile Map.@Nullable Entry<Digest, Listing> latestListing;
 
     final Set<AuctionInfo> matchedAuctions = ConcurrentHashMap.newKeySet();
 

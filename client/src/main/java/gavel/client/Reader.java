@@ -53,7 +53,6 @@ public final class Reader {
     private static final String WAIT = "?waitMs=" + Inquiry.POLL.toMillis();
     private static final String COUNTED = "counted=1";
     private static final int RETRY_MS = 100;
-    private static final int LISTING_KEPT_S = 5;
 
     private final Client client;
     private final Cluster cluster;
@@ -237,15 +236,21 @@ public final class Reader {
                 .agreed();
     }
 
-    /** Reads that come close together share one download, since a listing can take a slow line minutes. */
+    /** Reads that overlap or follow each other share one download, since a listing can take a slow line minutes. */
     public CompletableFuture<Listing> listing(Digest auction) {
+        Map.Entry<Digest, Listing> latest = client.latestListing;
+        if (latest != null && latest.getKey().equals(auction)) {
+            return CompletableFuture.completedFuture(latest.getValue());
+        }
         var read = Map.entry(auction, doubt.isPresent());
-        CompletableFuture<Listing> shared = client.recentListings.compute(
-                read, (_, known) -> known == null || known.isCompletedExceptionally() ? download(auction) : known);
-        var _ = shared.whenCompleteAsync(
-                (_, _) -> client.recentListings.remove(read, shared),
-                CompletableFuture.delayedExecutor(LISTING_KEPT_S, TimeUnit.SECONDS));
-        return shared.copy();
+        CompletableFuture<Listing> shared = client.listingsUnderWay.computeIfAbsent(read, _ -> download(auction));
+        return shared.whenComplete((listing, error) -> {
+                    if (error == null) {
+                        client.latestListing = Map.entry(auction, listing);
+                    }
+                    client.listingsUnderWay.remove(read, shared);
+                })
+                .copy();
     }
 
     private CompletableFuture<Listing> download(Digest auction) {

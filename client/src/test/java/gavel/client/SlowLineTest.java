@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -54,9 +54,9 @@ class SlowLineTest extends OnScriptedCluster {
     @Test
     void readsOfOneListingThatOverlapShareItsCopies() {
         byte[] body = Wire.encode(LISTING);
-        AtomicInteger copies = new AtomicInteger();
+        List<Integer> senders = new CopyOnWriteArrayList<>();
         servers.script = asked -> {
-            copies.incrementAndGet();
+            senders.add(asked.validator());
             trickle(asked, body);
         };
         Client client = network.client();
@@ -66,7 +66,9 @@ class SlowLineTest extends OnScriptedCluster {
 
         assertThat(reads.getLast().join()).isEqualTo(LISTING);
         assertThat(listing(client).join()).isEqualTo(LISTING);
-        assertThat(copies).hasValueLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
+        assertThat(client.reader().despite(new Doubt()).listing(LISTING.id(servers.cluster)))
+                .isCompletedWithValue(LISTING);
+        assertThat(senders).doesNotHaveDuplicates();
     }
 
     @Test
