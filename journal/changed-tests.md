@@ -125,3 +125,8 @@ The others only lost a mark, gained cases or followed a signature.
 
 Of the manual's narrower sentences, three had no known issue behind them: the withdrawal that clears its line, and two rows that had gone to "What no design can do",
 on [backdating](bugs/backdated-suspension.md) and [a credit limit](bugs/credit-limit-takes-later-deposit.md). Each has one now.
+
+## Shared listings
+
+`SlowLineTest.readsOfOneListingThatOverlapShareItsCopies` bounded the copies by 2q - n, and failed once under load. One read asks more if a validator is slow to begin.
+It now requires that no validator is asked twice, which depends on no timing.
