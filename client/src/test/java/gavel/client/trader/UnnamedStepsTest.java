@@ -19,7 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Instructions for a book's steps that have no reference. */
 class UnnamedStepsTest {
     @Test
-    @ExpectedToFail(value = "its copy on a spare line is taken for done", withExceptions = AssertionError.class)
     void aResendKeepsTheAlertAboutAWithdrawalThatMissed() {
         PaperAuction auction = new PaperAuction();
         Machine main = auction.machine();
