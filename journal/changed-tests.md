@@ -65,7 +65,8 @@ The two marked cases of `LastMomentsTest` for an outage and a restart now send t
 | `PlannerTest`, every mistake | three mistakes | the same three in another order |
 | `unread.txt`, a further bid without a read | said that it is not sent | says that it is unconfirmed. Nothing is charged, as before |
 | the oracle's model | | knows the new slip for numbered curves, and the old one for a doubled amount. A numbered row does not keep a reference that another row has. The answer of a command that overlaps the next does not fix its line, and may confirm what the next brought about |
-| the same, for numbered rows | | one may double an amount with `--further`, from a sealer, or unseen on a line above 1. A withdrawal of a bid with no reference may stop what is on its way to its line. A repeat may place again a bid whose change it cannot see. A lot also names a book's only bid there |
+| the same, for numbered rows | | one may double an amount with `--further`, from a sealer, or unseen on a line above 1. A withdrawal of a bid with no reference may stop what is on its way to its line. A repeat may place again a bid whose change it cannot see. A lot also names a book's only bid there. A step of a book in doubt may be refused |
+| `postponements.txt`, a withdrawn bid that is placed again | exit code 2 | 1, since the command copies the withdrawal into the new listing |
 | the oracle's comparison of two runs | | ends where a command picks one of a file's rows with no reference, since a keyed hash has shuffled their lines |
 
 ## Marks

@@ -40,7 +40,7 @@ We did not run the planner again on the request as typed. It looks at amounts to
 
 Random marks made one thing worse at first. A book that was held up brought back a step that had since been withdrawn by its slot, where the line used to catch it. It also still doubled a file with the same steps.
 Each side now looks for the other. A book that took over a second reads once more before its commit, and gives up if it finds such an instruction. An instruction whose read shows the book's rows fails with a warning,
-and a new bid takes the mark of a row with its words. If that book's commit then arrives, lists say that the withdrawal does not count.
+and stops whole if it would place one of them again. If that book's commit then arrives, lists say that the withdrawal does not count.
 
 The book does not look in the last second, and commits if that read fails. Marks that hashed the words would close that gap, and would show validators the equal prices of two machines' books.
 

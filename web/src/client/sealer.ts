@@ -112,6 +112,8 @@ export class Sealer {
   private readonly lasts = new Map<string, Noted>();
   /** By mark, where it has sealed or seen that at the highest revision. */
   private readonly marked = new Map<Hex, Noted>();
+  /** The marks that it has sealed or seen on several lines. It cannot know which of those entries count. */
+  private readonly roaming = new Set<Hex>();
   private listings: ListedLots[] = [];
 
   /** @param clock from `Client.clock`. Without one it seals only plain bids */
@@ -142,7 +144,7 @@ export class Sealer {
     }
     const place = this.placeOf(replaces ?? { lot, line: line as Line, reference });
     check(place.lot === lot && (!replaces || line === undefined), "a replacement keeps its bid's lot and line");
-    const mark = reference === undefined ? place.mark : this.mark(lot, reference);
+    const mark = reference === undefined ? this.alone(place).mark : this.mark(lot, reference);
     this.checkReferences([{ ...place, reference }], [place]);
     const header = this.header({ ...place, mark, withdrawal: false, depositCents }, plaintext, random);
     return this.seal(header, plaintext, draft.writeOnly ?? false, random);
@@ -150,9 +152,7 @@ export class Sealer {
 
   /** Withdraws a line, given its place or any of its entries. That also overrides earlier bids which have yet to arrive. */
   withdrawal(line: Place | Entry, random: Random = randomBytes): Entry {
-    return this.signEmpty(
-      this.header({ ...this.placeOf(line), withdrawal: true, depositCents: 0n }, NO_MESSAGE, random),
-    );
+    return this.signEmpty(this.header({ ...this.ended(line), withdrawal: true, depositCents: 0n }, NO_MESSAGE, random));
   }
 
   /** Withdraws every bid on the lot, also those that it has not seen. */
@@ -208,7 +208,11 @@ export class Sealer {
     const given = new Set(bids.flatMap(({ lot, reference }) => (reference ? [this.mark(lot, reference)] : [])));
     // With no mark, a bid would still take the reference that another row moves off its line.
     const apart = <P extends { mark: Hex }>(place: P): P =>
-      given.has(place.mark) ? { ...place, mark: `${UNNAMED}${bytesToHex(random(4))}01` } : place;
+      given.has(place.mark)
+        ? { ...place, mark: `${UNNAMED}${bytesToHex(random(4))}01` }
+        : sweeps
+          ? place
+          : this.alone(place);
     const values = [
       ...bids.map((bid) => ({
         ...(bid.reference ? this.placeOf(bid) : apart(this.placeOf(bid))),
@@ -216,12 +220,7 @@ export class Sealer {
         depositCents: bid.depositCents,
         message: messageOf(bid),
       })),
-      ...withdrawals.map((line) => ({
-        ...this.placeOf(line),
-        withdrawal: true,
-        depositCents: 0n,
-        message: NO_MESSAGE,
-      })),
+      ...withdrawals.map((line) => ({ ...this.ended(line), withdrawal: true, depositCents: 0n, message: NO_MESSAGE })),
     ];
     check(values.length > 0, "a set needs a member");
     check(new Set(values.map(lineId)).size === values.length, "a set has one value for each line");
@@ -282,6 +281,9 @@ export class Sealer {
     const id = lineId({ lot, line });
     if (names.includes(id) && revision >= (this.revisions.get(id) ?? 0)) {
       this.lasts.set(id, { lot, line, revision, mark, withdrawal });
+    }
+    if (names.includes(id) && lineId(this.marked.get(mark) ?? { lot, line }) !== id) {
+      this.roaming.add(mark);
     }
     if (names.includes(id) && revision >= (this.marked.get(mark)?.revision ?? 0)) {
       this.marked.set(mark, { lot, line, revision, mark, withdrawal });
@@ -354,6 +356,16 @@ export class Sealer {
     this.see(given);
     const { lot, line, mark } = headerOf(given);
     return { lot, line, mark };
+  }
+
+  /** Without a mark that could end the bid on another line. The tally then goes by the line. */
+  private alone<P extends { mark: Hex }>(place: P): P {
+    return this.roaming.has(place.mark) ? { ...place, mark: NO_MARK } : place;
+  }
+
+  private ended(given: Place | Entry) {
+    const place = this.placeOf(given);
+    return "reference" in given && given.reference ? place : this.alone(place);
   }
 
   /** That of the bid which the line is known to have. */

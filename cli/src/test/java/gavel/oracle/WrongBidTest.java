@@ -98,8 +98,6 @@ class WrongBidTest {
                 main> place north 30 b
                 main outage> place north 35 a #1
                 main> withdraw north b
-                main> resend
-                main> withdraw north b
                 """));
         assertThat(played.get(2).answer().bids()).extracting(Shown::state).containsExactly(Shown.State.ENDED);
         assertThat(played.getLast().answer().verdict()).isEqualTo(Answer.Verdict.CONFIRMED);
@@ -192,6 +190,17 @@ class WrongBidTest {
                 main> withdraw north a
                 main> list
                 arrive
+                """);
+    }
+
+    @Test
+    void aFurtherBidWithNoReadGivesWayToABooksRowWithItsReference() {
+        check("""
+                other> list
+                main> set north 30 a
+                other outage> add north 90 a
+                other> resend
+                stands north 30
                 """);
     }
 

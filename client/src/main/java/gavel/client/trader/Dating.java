@@ -189,10 +189,8 @@ final class Dating {
         if (!view.line(word.id).ofBidUpTo(word).stream().allMatch(Word::isOwn)) {
             return false;
         }
-        Map<Boolean, List<Word>> byJoined = view.ofBid(word)
-                .filter(other -> !other.id.equals(word.id))
-                .collect(Collectors.partitioningBy(other -> view.hasMarks() && other.mark == word.mark));
-        long joined = byJoined.getOrDefault(true, List.of()).stream()
+        long joined = view.ofBid(word)
+                .filter(other -> view.hasMarks() && other.mark == word.mark && !other.id.equals(word.id))
                 .filter(first::hasWordsOf)
                 .filter(other -> view.line(other.id)
                         .top()
@@ -206,7 +204,7 @@ final class Dating {
                 .mapToLong(name -> census.getOrDefault(new Said(first.amount, name), 0L))
                 .sum();
         return (twins > 0 && lines - joined > twins)
-                || byJoined.getOrDefault(false, List.of()).stream()
+                || view.ofBid(word).filter(other -> !other.id.equals(word.id) && !(view.hasMarks() && other.mark == word.mark))
                         .anyMatch(other -> view.isWanted(other)
                                 && (twins == 0 || !other.amount.equals(word.amount))
                                 && !other.hasOriginOf(word));

@@ -67,7 +67,7 @@ final class Finder {
         List<LineView> surest = Stream.of(
                         lines.stream()
                                 .filter(line ->
-                                        line.isWanted() || line.possibleBid().isPresent()),
+                                        line.isWanted() || (line.possibleBid().isPresent() && !isMovingTo(lines, line))),
                         listed,
                         lines.stream().filter(LineView::isLive))
                 .map(Stream::toList)
@@ -77,6 +77,12 @@ final class Finder {
                         .filter(line -> former.isEmpty() || line.shown().isPresent())
                         .toList());
         return new Found(surest, List.copyOf(former), words);
+    }
+
+    /** A bid whose move has no receipt yet is still one bid. */
+    private boolean isMovingTo(Set<LineView> lines, LineView from) {
+        Word last = from.top().orElseThrow().source();
+        return view.isWanted(last) && lines.contains(view.line(last.id));
     }
 
     private boolean isOfPresentBid(Word word) {

@@ -167,8 +167,12 @@ final class Instruction {
         List<Word> unseen = unseen(date);
         Word first = run.getLast();
         long placedAt = first.hasOriginOf(word) ? date : estimate(first).orElse(0L);
+        boolean standsElsewhere = view.hasMarks()
+                && lines().filter(other -> !other.id().equals(word.id))
+                        .flatMap(other -> before(other, date).limit(1))
+                        .anyMatch(bid -> !bid.isWithdrawal() && bid.mark == word.mark);
         return line.top().equals(Optional.of(word))
-                || (unseen.stream()
+                || (!standsElsewhere && unseen.stream()
                                 .limit(1)
                                 .allMatch(last -> last.isWithdrawal() && last.precedence.revision() < placedAt)
                         && unseen.stream()
@@ -224,7 +228,12 @@ final class Instruction {
 
     /** Whether its bid may live on as a row with no reference. It goes by marks alone. To follow a step whose amount is unchanged would show validators that it is. */
     private boolean isLostInABook(long date) {
-        List<Word> before = before(line, date).toList();
+        LineView last = view.ofBid(word)
+                .filter(bid -> !bid.isWithdrawal() && !run.contains(bid) && !isLater(bid, date))
+                .max(view.order())
+                .map(bid -> view.line(bid.id))
+                .orElse(line);
+        List<Word> before = before(last, date).toList();
         int at = (int)
                 before.stream().takeWhile(other -> other.mark != word.mark).count();
         if (at == 0

@@ -393,11 +393,25 @@ final class LineView {
         } else if (earlier.isWithdrawal()) {
             return false;
         }
+        return sharesMark(later, earlier) || (later.isInSet() && later.hasWordsOf(earlier));
+    }
+
+    /** The present bid's words, as far down as marks alone show them to be one bid's. No amount has a part in it. */
+    List<Word> ofPresentMark() {
+        List<Word> bid = ofPresentBid();
+        int end = Math.min(1, bid.size());
+        while (end < bid.size() && sharesMark(bid.get(end - 1), bid.get(end))) {
+            end++;
+        }
+        return bid.subList(0, end);
+    }
+
+    private boolean sharesMark(Word later, Word earlier) {
         boolean isDealt = later.isInSet()
                 && later.mark == Entries.NO_MARK
                 && view.on(id.lot()).stream()
                         .anyMatch(other -> !other.id.equals(id) && other.shown().isPresent());
-        return (!isDealt && view.isOneBid(later, earlier)) || (later.isInSet() && later.hasWordsOf(earlier));
+        return !isDealt && view.isOneBid(later, earlier);
     }
 
     /** Whether a book has ended this bid, which has no reference, and so may live on as any of the lot's others. */

@@ -48,10 +48,7 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
         public boolean isAmiss() {
             boolean isExcepted =
                     step.action() == Plan.Action.LEAVE_OUT && step.whyLeftOut().isEmpty();
-            boolean hadEnded = verdict == Verdict.PASSED_OVER
-                    && step.action() == Plan.Action.PASS_OVER
-                    && step.amount().isEmpty();
-            return verdict != Verdict.DONE && !isExcepted && !hadEnded;
+            return verdict != Verdict.DONE && !isExcepted ;
         }
     }
 

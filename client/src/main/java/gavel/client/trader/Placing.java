@@ -33,6 +33,8 @@ final class Placing {
             "a bid on this lot was withdrawn or replaced before the postponement, and the folder lacks the key to read it, so it cannot tell whether this is that bid";
     private static final String BESIDE_STEPS =
             "your curve on this lot has steps that the file lacks, and they would stand too. To replace them, set the whole book, as with 'gavel bid set'";
+    private static final String MAY_BE_IN_A_BOOK =
+            "a book that may yet count has this bid, and both could stand. Set the whole book instead, as with 'gavel bid set'";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** @param deposit empty for any */
@@ -81,16 +83,15 @@ final class Placing {
         private final Set<Long> voidMarks = new HashSet<>();
         private final Set<Line> voidLines = new HashSet<>();
 
-        /** The rows with no reference of a book whose commit may yet come. A bid with the words of one is that bid. */
-        private final Map<Optional<Ask>, Deque<Word>> staged;
+        /** The rows with no reference of a book whose commit may yet come. */
+        private final Set<Ask> staged;
 
         OnLot(String lot) {
             this.lot = lot;
             this.staged = view.staged().getOrDefault(lot, Map.of()).values().stream()
-                    .filter(row ->
-                            row.hasUnnamedMark() && view.lastWith(lot, row.mark).isEmpty())
-                    .sorted(Comparator.comparing(row -> row.id.line()))
-                    .collect(Collectors.groupingBy(row -> row.amount, Collectors.toCollection(ArrayDeque::new)));
+                    .filter(row -> row.hasUnnamedMark() && view.lastWith(lot, row.mark).isEmpty())
+                    .flatMap(row -> row.amount.stream())
+                    .collect(Collectors.toSet());
             noteTakenBack();
             for (LineView line : view.on(lot)) {
                 line.top().filter(_ -> line.isWanted()).ifPresent(top -> wantedByMark.put(top.mark, top));
@@ -389,10 +390,6 @@ final class Placing {
             } else if (planner.setting.writeOnly() || (!wish.line().isEmpty() && !namesLineOne)) {
                 return Planner.randomMark();
             }
-            Deque<Word> rows = staged.getOrDefault(Optional.of(wish.ask()), new ArrayDeque<>());
-            if (!rows.isEmpty()) {
-                return rows.remove().mark;
-            }
             while (true) {
                 int twin = nextMark.merge(twins(wish), 1, Integer::sum) - 1;
                 long mark = view.unnamedMark(wish, twin);
@@ -424,6 +421,10 @@ final class Placing {
             slips.addAll(planner.slips(wish, deposit.get()));
             if (unreadableTakenBack && !hasHad(line, wish)) {
                 slips.add(Planner.slip(Slip.Kind.UNREAD, "before " + lot, wish.mistake("amount", MAY_BE_TAKEN_BACK)));
+            }
+            // To give it that row's mark instead would show validators which prices are the same.
+            if (wish.reference().isEmpty() && staged.contains(amount)) {
+                planner.mistake(wish.row(), wish.mistake("amount", MAY_BE_IN_A_BOOK));
             }
             if (planner.hasSaid(line)) {
                 planner.mistake(

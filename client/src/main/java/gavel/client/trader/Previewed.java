@@ -27,7 +27,7 @@ final class Previewed {
     boolean isAnotherBid(LineView line) {
         return shown.isPresent()
                 && line.isWanted()
-                && line.ofPresentBid().stream().noneMatch(this::wasShown)
+                && line.ofPresentMark().stream().noneMatch(this::wasShown)
                 && showedABid.computeIfAbsent(
                         line.id().lot(),
                         lot -> view.wordsOn(lot).anyMatch(word -> !word.isWithdrawal() && wasShown(word)));

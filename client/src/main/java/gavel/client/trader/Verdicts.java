@@ -284,7 +284,8 @@ final class Verdicts {
                 .filter(word -> view.counts(word) && !word.hasFailed())
                 .toList();
         return step.action() != Action.PASS_OVER
-                && open.size() > 1
+                && own.filter(this::isUndated).isEmpty()
+ && open.size() > 1
                 && !EndCheck.says(open.getFirst(), step, own)
                 && open.stream().anyMatch(word -> EndCheck.says(word, step, own));
     }

@@ -345,13 +345,14 @@ class RemaindersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,UNREAD", "false,UNREAD", "true,NEVER_READ", "false,NEVER_READ"})
+    @CsvSource({"true,UNREAD", "false,UNREAD", "true,NEVER_READ", "false,NEVER_READ", "true,OUTAGE"})
     void aChangeOfAStepTakesNoStepOfAnUnseenBook(boolean withdraws, Way way) {
         main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
         String slot = main.bids().getFirst().slot().toString();
         other.send(new Request.Book(List.of(wish("north", 25, ""), wish("north", 15, ""))));
         assertThat(verdicts(main.send(way, withdraws ? withdraw(slot) : replace(slot, 390))))
                 .doesNotContain(Verdict.DONE);
+        main.resend();
         main.resend();
         assertThat(auction.standing()).containsExactly("north 15", "north 25");
         assertThat(lapsed()).singleElement().asString().contains("nothing says which");
