@@ -6,6 +6,6 @@ Found by an independent model tester of marks and stored instructions.
 
 **Cause.** `Carrying.finish` copies the withdrawal to a spare line. No book has a row there, so the copy is dated, and stands in for its original.
 
-**Fix.** The commit "Let a lot name a book's only bid again, and revive nothing from an unread listing" mended it. The test fails before it, and real processes pass after it.
+**Fix.** `Instruction` looks at the line where the bid last was, whichever line the withdrawal has.
 
 **Test.** `UnnamedStepsTest.aResendKeepsTheAlertAboutAWithdrawalThatMissed`.

@@ -10,7 +10,6 @@ const vectors = JSON.parse(
 );
 const cluster = new Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
 const ROW = { lot: 0, amountCents: 190n, depositCents: 500n };
-const FAILS = { todo: "it is expected to fail" };
 
 function swapping() {
   let timeMs = Date.UTC(2027, 0);
@@ -24,12 +23,12 @@ function swapping() {
   return { sealer, base };
 }
 
-test("a book that may never count lends no reference to a later bid", FAILS, () => {
+test("a book that may never count lends no reference to a later bid", () => {
   const { sealer } = swapping();
   assert.notEqual(headerOf(sealer.bid({ ...ROW, line: 1 })).mark, sealer.mark(0, "peak"));
 });
 
-test("a line's withdrawal by an old entry spares the reference that has moved", FAILS, () => {
+test("a line's withdrawal by an old entry spares the reference that has moved", () => {
   const { sealer, base } = swapping();
   assert.notEqual(headerOf(sealer.withdrawal(base)).mark, sealer.mark(0, "base"));
 });

@@ -12,7 +12,10 @@ record Placement(Given given, Row row) {
     /** Whether nothing excuses a refusal. */
     boolean isClear(Lot lot) {
         List<Bid> same = lot.such(this::isRepeated);
-        if (same.stream().anyMatch(bid -> bid.is(Bid.Trait.BOOKED) && bid.is(Bid.Trait.UNSEEN) && bid.reference().isEmpty())) {
+        if (same.stream()
+                .anyMatch(bid -> bid.is(Bid.Trait.BOOKED)
+                        && bid.is(Bid.Trait.UNSEEN)
+                        && bid.reference().isEmpty())) {
             return false;
         } else if (!same.isEmpty()) {
             return row.line() == 0 || same.stream().allMatch(bid -> bid.line() == row.line());

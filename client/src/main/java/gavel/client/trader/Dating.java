@@ -204,7 +204,8 @@ final class Dating {
                 .mapToLong(name -> census.getOrDefault(new Said(first.amount, name), 0L))
                 .sum();
         return (twins > 0 && lines - joined > twins)
-                || view.ofBid(word).filter(other -> !other.id.equals(word.id) && !(view.hasMarks() && other.mark == word.mark))
+                || view.ofBid(word)
+                        .filter(other -> !other.id.equals(word.id) && !(view.hasMarks() && other.mark == word.mark))
                         .anyMatch(other -> view.isWanted(other)
                                 && (twins == 0 || !other.amount.equals(word.amount))
                                 && !other.hasOriginOf(word));

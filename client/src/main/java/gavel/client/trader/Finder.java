@@ -66,8 +66,8 @@ final class Finder {
                         .equals(Optional.ofNullable(words.get(line.id()))));
         List<LineView> surest = Stream.of(
                         lines.stream()
-                                .filter(line ->
-                                        line.isWanted() || (line.possibleBid().isPresent() && !isMovingTo(lines, line))),
+                                .filter(line -> line.isWanted()
+                                        || (line.possibleBid().isPresent() && !isMovingTo(lines, line))),
                         listed,
                         lines.stream().filter(LineView::isLive))
                 .map(Stream::toList)

@@ -172,7 +172,8 @@ final class Instruction {
                         .flatMap(other -> before(other, date).limit(1))
                         .anyMatch(bid -> !bid.isWithdrawal() && bid.mark == word.mark);
         return line.top().equals(Optional.of(word))
-                || (!standsElsewhere && unseen.stream()
+                || (!standsElsewhere
+                        && unseen.stream()
                                 .limit(1)
                                 .allMatch(last -> last.isWithdrawal() && last.precedence.revision() < placedAt)
                         && unseen.stream()

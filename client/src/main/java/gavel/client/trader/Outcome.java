@@ -48,7 +48,7 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
         public boolean isAmiss() {
             boolean isExcepted =
                     step.action() == Plan.Action.LEAVE_OUT && step.whyLeftOut().isEmpty();
-            return verdict != Verdict.DONE && !isExcepted ;
+            return verdict != Verdict.DONE && !isExcepted;
         }
     }
 

@@ -6,11 +6,9 @@ import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -89,7 +87,8 @@ final class Placing {
         OnLot(String lot) {
             this.lot = lot;
             this.staged = view.staged().getOrDefault(lot, Map.of()).values().stream()
-                    .filter(row -> row.hasUnnamedMark() && view.lastWith(lot, row.mark).isEmpty())
+                    .filter(row ->
+                            row.hasUnnamedMark() && view.lastWith(lot, row.mark).isEmpty())
                     .flatMap(row -> row.amount.stream())
                     .collect(Collectors.toSet());
             noteTakenBack();

@@ -285,7 +285,7 @@ final class Verdicts {
                 .toList();
         return step.action() != Action.PASS_OVER
                 && own.filter(this::isUndated).isEmpty()
- && open.size() > 1
+                && open.size() > 1
                 && !EndCheck.says(open.getFirst(), step, own)
                 && open.stream().anyMatch(word -> EndCheck.says(word, step, own));
     }

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction ends no bid that the trader still wants. */
 class MisreadIntentTest {
@@ -28,6 +30,16 @@ class MisreadIntentTest {
         main.aheadNs = -main.gained.toNanos();
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the old rules know a bid only by its line", withExceptions = AssertionError.class)
+    void aLateBidDoesNotDoubleItsReferenceUnderTheOldRules() {
+        PaperAuction old = new PaperAuction(Edition.V4);
+        old.machine().send(Way.HELD, place(wish("north", 90, "a")), Slip.Kind.FURTHER);
+        old.machine().send(place(wish("north", 50, "a")));
+        old.arrive();
+        assertThat(old.standing()).containsExactly("north 50");
     }
 
     @Test

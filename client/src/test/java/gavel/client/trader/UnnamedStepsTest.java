@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Instructions for a book's steps that have no reference. */
 class UnnamedStepsTest {
@@ -32,13 +31,11 @@ class UnnamedStepsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only changed steps are left out", withExceptions = AssertionError.class)
     void previewedWithdrawalsDoNotShowWhichPriceStayed() {
         assertThat(withdrawnAfterAPreview(30)).isEqualTo(withdrawnAfterAPreview(31));
     }
 
     @Test
-    @ExpectedToFail(value = "a bid with a row's words takes its mark", withExceptions = AssertionError.class)
     void aNewBidDoesNotShowThatItHasAStoppedBooksPrice() {
         assertThat(takesTheRowsMark(30)).isEqualTo(takesTheRowsMark(31));
     }
