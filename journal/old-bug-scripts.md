@@ -1,63 +1,122 @@
-# The testers' bug scripts, after the switch to lines
+# The testers' older bug scripts, on 5.0.0
 
-**The problem.** Independent testers left 90 scripts, each of which plays one bug of an earlier release on real processes. Lines replaced the trader and the tally,
-and broke some things on purpose. So a failure could be a regression, a deliberate break, or only a starved machine.
+**The problem.** Independent testers left 90 scripts, each of which plays one bug of a release before 4.0.0 on real processes. Formats and commands have changed since,
+so a failure can be a regression, a deliberate break, or only a starved machine.
 
-**The method.** Each script ran in a network namespace of its own, up to five at a time on 4 or 8 cores, at load averages of mostly 50 to 160 on 32.
-The builds were 5d248a21 (A), 85f6f4f2 (B) and 79bea10d (C). Later commits were not covered, and the scripts' controls were not run. Exit code 2 means a failed set-up, and is no pass.
+**The method.** Each script ran in a network namespace of its own, up to four at a time on 4 shared cores, at load averages of 60 to 190 on 32.
+The builds were d46804c7 (A), 0f2f9d61 (B), 4f605bb0 (C) and 369d8d00 (D). Later commits were not covered, and the scripts' controls were not run. Exit code 2 means a failed set-up, and is no pass.
 
-**The result.** 80 scripts ran, and none shows a wrong answer that 3.0.0 lacked.
+**The result.** 35 passed, 19 passed as adapted, 6 gave no verdict, and 30 did not run. None showed a wrong answer, though one of those with no verdict exited with 1.
 
-## Passed in every run
+## Passed
 
-| scripts | build | adapted |
+| script | build |
+| --- | --- |
+| `admin-keys-inside-data` | D |
+| `amount-column-holds-megawatts` | C |
+| `client-correction-row-shares-reference` | B |
+| `client-force-adds-bid-beside-unknown` | B |
+| `client-full-disk-hides-bids` | B |
+| `client-postponement-forgets-withdrawal` | C |
+| `client-restored-replace-exits-0-unsent` | C |
+| `client-restored-replace-refused-for-funds` | C |
+| `client-unused-key-stops-bid-again` | C |
+| `client-void-change-holds-deposit` | C |
+| `client-withdrawn-bid-unfunds-standing-bid` | C |
+| `files-date-read-as-amount` | D |
+| `files-missing-locale-garbles-words` | D |
+| `files-out-replaces-link-or-workbook` | D |
+| `files-ragged-row-shifts-amount` | D |
+| `files-same-sheet-bids-twice` | D |
+| `files-shown-value-differs` | D |
+| `files-sound-workbook-called-damaged` | D |
+| `files-stray-quote-drops-rows` | D |
+| `health-refuses-head` | D |
+| `ledger-postpone-repeat-cancels-bids` | A |
+| `ledger-refused-payout-paid-later` | A |
+| `ledger-repeated-order-acts-twice` | A |
+| `operator-hung-disk-looks-ready` | D |
+| `other-collector-stops-commands` | D |
+| `ready-counts-wrong-clock` | D |
+| `receipt-by-lot-fails-after-archive` | C |
+| `tls-inspection-unexplained` | D |
+| `trader-again-undoes-changes-made-in-outage` | B |
+| `trader-payout-unfunds-acknowledged-bid` | B |
+| `trader-refused-bid-wins-without-liar` | B |
+| `trader-restored-repeat-says-acknowledged` | B |
+| `trader-restored-withdraw-says-no-bid` | B |
+| `trader-withdraw-file-claims-success` | B |
+| `withdraw-before-again-is-lost` | C |
+
+## Passed as adapted
+
+Only set-up steps changed, and no check of a bug did. Several scripts share the *outside client*, which was written for an old wire format.
+Its copy seals entries of 376 bytes, dates its changes, takes the cluster's id from the file, and gives orders a height and listings the new tag.
+
+| script | exit codes | adapted |
 | --- | --- | --- |
-| 6 `api`, 4 `admin`, 4 `stress`, 2 `close`, 2 `operator`, `lanes-known-4-split-acks-late`, `soak-lost-batch-blocks-ready` | A | no |
-| 8 `client`, 2 `trader`, `amount-column-holds-megawatts`, `ready-counts-wrong-clock`, `receipt-by-lot-fails-after-archive` | B | no |
-| 8 `files`, 3 `ledger`, 3 `trader`, 2 `client`, `operator-second-successor-ceremony`, `stress-known-1-full-shard-restart`, `withdraw-before-again-is-lost` | C | no |
-| 6 `log` | A, and two on C | orders have a height, listings the new tag, and a second `postpone` has `--id` |
-| `soak-own-entries-cached-empty` | A | it asks `/account-entries`, with the new question |
-| `soak-cut-off-validators-refuse-bid` | A | its Java program follows the renamed methods |
-| `stress-colliding-withdrawals-stall-all`, `stress-changes-fill-heap` | A, C | changes are dated. The second filled 97% of a shard, half with replacements, and had no full collection |
-| `old-key-reprice-unfunded`, `client-backup-before-new-key`, `trader-again-skips-auction-of-other-copy` | B and C | `--planned`, or `--id` |
-| `client-repeat-bids-in-successor`, `client-known-16-old-client-pays-lowered-price` | B | the reused name and 1.2.0's replacement are now refused |
-| `client-closed-from-two-for-certified-bid`, `client-winning-bid-has-no-receipt` | B | the receipt is lost with the cache, since the store has no numbered files |
-| `client-told-withdrawn-then-wins` | B | the same. **Its check changed too:** the withdrawal may stand if no replacement was confirmed |
-| `client-list-trusts-refused-comparison` | B | `--planned`. **Its check changed too:** a true list with exit code 0 passes |
+| `api-copies-take-receipt-seats` | D: 0 | the outside client |
+| `api-ts-result-gives-up` | D: 0 | only the path of `web/`, and the outside client |
+| `client-backup-before-new-key` | B: 2, B: 0 | `--planned` |
+| `client-closed-from-two-for-certified-bid` | B: 2, B: 0 | the receipt is lost with the cache, and not by a kill |
+| `client-resend-leaves-void-withdrawal` | C: 2, C: 0 | it looks up the auction before the outage, since that read now fails without a quorum |
+| `client-ts-counted-bid-refused-closed` | C: 2, C: 0 | only the path of `web/` |
+| `client-winning-bid-has-no-receipt` | C: 0 | the receipt is lost with an older cache, and not by a kill |
+| `lanes-known-4-split-acks-late` | D: 0 | the outside client |
+| `log-cut-off-minority-refuses-good-bid` | C: 2, C: 0 | the outside client. The first run lacked `web/` |
+| `log-many-lots-fill-heap` | C: 0 | the outside client |
+| `log-payout-never-shown` | C: 0 | the outside client |
+| `log-postpone-repeat-after-later-order` | C: 0 | the second `postpone` has `--id` |
+| `log-same-close-out-of-order` | C: 0 | the outside client |
+| `log-stale-list-hides-result` | C: 0 | the outside client |
+| `old-key-reprice-unfunded` | C: 2, C: 0 | `--planned`. The first run reached the close during its set-up |
+| `soak-cut-off-validators-refuse-bid` | D: 0 | its Java program lost the operations that it does not use |
+| `soak-lost-batch-blocks-ready` | D: 0 | the outside client |
+| `soak-own-entries-cached-empty` | D: 0 | it asks `/account-entries`, with the new question. Nothing checks that this is answered |
+| `trader-again-skips-auction-of-other-copy` | A: 2, B: 0 | the second `postpone` has `--id` |
 
-## Not a clean pass
+## No verdict
 
-| script | exit codes | on 3.0.0 | reading |
-| --- | --- | --- | --- |
-| `admin-trust-cannot-start-chain` | A: 2, 0 | not run | "the machine is too slow" |
-| `admin-slow-refill-left-to-archives` | A: 2, 0 | 0 | a listing took longer than the 5 s to its close |
-| `desk-file-refused-while-script-runs` | B: 2. Adapted: 0 | not run | the desk's routes changed. The copy has **new checks**: 99 of 100 prices go at the first try, and the last can be overridden |
-| `client-resend-leaves-void-withdrawal` | B: 2. C: 2. Adapted, C: 0 | 0 | B falsely said that a later instruction had won. C says that an earlier one may, and the set-up now accepts those words. As in 3.0.0, the withdrawal does not count |
-| `trader-again-undoes-changes-made-in-outage` | with `--allow unread`, B: 0. C: 2. Adapted again, C: 0 | 0 | `bid again` now exits with 1 when it carries an undated change. The results are what the trader meant |
-| `log-many-lots-fill-heap` | A: 2, 2. With three auctions, C: 0 | 2 | [lots take room](bugs/changes-and-lots-fill-heap.md): 161,289 and 166,843 receipts, against 161,351. My first guess, that lines had filled the heap, was wrong |
-| `operator-known-bugs` | A: 0 for 22 and 34, and 1 for 21 | 1 for 21 | 21 [replaces too many disks](bugs/too-many-disks-replaced.md) |
-| `soak-receipt-lookup-pending-after-crash` | A: 2, 2. C: 2, 2, 2 | 2 | "no quick receipt came" in a later attempt. Every attempt that got as far as the crash had its receipt again |
-| `stress-known-8-no-drain-after-outage` | A: 1. C: 1, 0, 0, 0 | 0, 0, 0, 1 | it needs overload, and is still open. The last three of each alternated on the same cores |
-
-## The outside client
-
-It was written from an old wire format alone. Unchanged, it passes `leaks` (305 plain bids) and `calm` with 88 plain bids, on A.
-
-Its full rush has undated changes, so a copy dates them and knows the new reasons. Its model is still that the first change to arrive wins, and I left that check alone, so the copy exits with 1.
-Beside it, a model written from [the rules](../docs/results.md#the-rules) judged each honest row's standing, `replaces` and amount, and found no difference in any run.
-
-| scenario | what failed, beside the old model | on 3.0.0 |
+| script | exit codes | why |
 | --- | --- | --- |
-| `calm`, A | nothing | 3,089 missed, on starved cores |
-| `disks`, C, twice | nothing; then a refill took over 12 s | that refill too, and 72 missed |
-| `withdrawals`, C, twice | 21 missed; then nothing | 64 missed |
-| `kill`, C | it exited with 0, but proves nothing: sealing ended after the close | not run |
-
-The design review's four attacks with old certificates pass on C. They first exited with 1 twice (three of them ran), until their changes were dated and their orders had a height. Their imports follow the moved classes.
+| `client-known-16-old-client-pays-lowered-price` | C: 2 | it needs a build of 1.2.0 |
+| `client-list-trusts-refused-comparison` | C: 1 | with `--planned`. It takes any exit with 0 for an old copy, but the list under a slow clock was the true one. Its other two cases passed, though nothing could be archived |
+| `client-repeat-bids-in-successor` | C: 2 | the successor refuses the reused name, so the history cannot happen |
+| `client-told-withdrawn-then-wins` | C: 2 | it times its kill and pause by files that no longer exist |
+| `desk-file-refused-while-script-runs` | C: 2 | the desk's routes have changed |
+| `log-back-from-several-days-fills-heap` | C: stopped | stopped after 480 s |
 
 ## Not run
 
-- Eight scripts of bugs that are still open: `newcomer-starves-in-rush`, `stress-known-10-large-traders-shut-out`, `blocked-log-freezes-validator`, `warm-up-outgrows-small-container`,
-  `tls-inspection-unexplained`, `health-refuses-head`, `other-collector-stops-commands` and `trader-cannot-use-proxy`.
-- For lack of time and cores: `stress-known-2-restarts-at-close`, `stress-known-7-old-bids-overtaken`, and the outside client's other scenarios.
-- The long soak with random faults, whose checker has the old rules of results.
+There was no time for these. Those about lost bids and money went first. Nor did the long soak or the outside client's own scenarios run.
+
+- `admin-ready-counts-refilling`
+- `admin-slow-orders-keep-commands-out`
+- `admin-slow-refill-floods-its-link`
+- `admin-slow-refill-left-to-archives`
+- `admin-trust-cannot-start-chain`
+- `api-hangup-freezes-http`
+- `api-order-bodies-fill-heap`
+- `api-queued-orders-fill-heap`
+- `api-unread-empty-replies`
+- `blocked-log-freezes-validator`
+- `close-early-seal-runs-out-of-memory`
+- `close-old-receipts-slow-all-bids`
+- `newcomer-starves-in-rush`
+- `operator-known-bugs`
+- `operator-second-successor-ceremony`
+- `operator-unreadable-store-set-aside`
+- `soak-receipt-lookup-pending-after-crash`
+- `stress-changes-fill-heap`
+- `stress-colliding-withdrawals-stall-all`
+- `stress-free-bids-in-later-auctions-fill-shard`
+- `stress-known-1-full-shard-restart`
+- `stress-known-10-large-traders-shut-out`
+- `stress-known-19-small-heap`
+- `stress-known-2-restarts-at-close`
+- `stress-known-6-withdrawal-has-no-room`
+- `stress-known-7-old-bids-overtaken`
+- `stress-known-8-no-drain-after-outage`
+- `stress-refill-runs-out-of-memory`
+- `trader-cannot-use-proxy`
+- `warm-up-outgrows-small-container`
