@@ -107,8 +107,9 @@ A model that wrote none of these changes read every other test that has changed 
 
 | test | verdict |
 | --- | --- |
-| `RemaindersTest.soDoesThatOfAConfirmedBid` | weaker. The bug was a change by slot. The two cases that were taken out named only the lot, and were right: without them the later 50 lost to an earlier 390. The new test pinned that loss |
-| the oracle's model, on a numbered row above line 1, and on a withdrawal that clears its line | weaker. It allows megawatts to stand twice, and a withdrawal to end a bid that it did not name. Both are now known issues, marked in `FormerLimitsTest` |
+| `RemaindersTest.soDoesThatOfAConfirmedBid` | weaker. The bug was a change by slot. The two cases that were taken out named only the lot, and were right: without them the later 50 lost to an earlier 390. The new test pinned that loss. The product is mended, and both cases are back |
+| `WrongBidTest.aWithdrawalIsStillConfirmedOnceAnotherBidHasItsLine` | weaker. It lost its last two steps when the product stopped passing them, and so no longer tested its name. The whole history is back, marked |
+| the oracle's model, on a numbered row above line 1 or over a bid, and on a withdrawal that clears its line | weaker. It allows megawatts to stand twice, and a withdrawal to end a bid that it did not name. Both are now known issues, marked in `FormerLimitsTest` |
 | the rest of the model, and the comparison of two runs | a little looser, for the reasons given above. No mark came off by that: with the old `Change`, `Given` and `Twin`, and without the new allowances for unseen bids, three sets of 60 histories still pass, among them the one that lost its mark. `BlindToAmountsTest` still checks which row takes line 1 |
 | `FormerLimitsTest`, the late further bid | its mark went by a change of the test, and rightly. The old one asked that a withdrawal of one line end another |
 | `PastDaysTest` | its mark went with a larger workload, and the old one would still fail. Rows add up over books, so fewer than 1,000 swept ones stay, and the bug was growth without bound |
@@ -119,6 +120,9 @@ A model that wrote none of these changes read every other test that has changed 
 | `LaterCreditTest` | it pins the wrong payout under the old rules only, where replay needs it |
 | `OldReferenceTest`, `LedgerModelTest`, `ArchivesTest`, `IdleTablesTest`, `SlowLineTest`, `RollingUpgradeTest`, `MissedBarTest` | stricter |
 | `WithdrawLotsTest`, `StaleAnswersTest`, `HandoverTest`, `Tdh2Test`, the stand-ins that allow for `edition` | as strict |
+| `MarksTest` | stricter. Its random pool has grown, and its bounds have not |
+| `SlowLineTest`, on shared copies | as strict. A second download would ask some validator twice, and the case before it still bounds one read's copies |
+| `postponements.txt` | as strict. Exit code 2 would say that nothing was sent, and the charge is unchanged |
 | the vectors | those of the wire are unchanged. One of the market has another auction id, since its roster has an edition |
 | the oracle's new features | the old seeds give the same histories. Those with a plain bid are judged only on what the trader hears |
 

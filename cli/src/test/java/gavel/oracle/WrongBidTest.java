@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
@@ -93,7 +94,20 @@ class WrongBidTest {
     }
 
     @Test
+    @ExpectedToFail(value = "every row that is passed over fails its command", withExceptions = AssertionError.class)
     void aWithdrawalIsStillConfirmedOnceAnotherBidHasItsLine() {
+        List<Played> played = Oracle.play(Transcript.steps("""
+                main> place north 30 b
+                main outage> place north 35 a #1
+                main> withdraw north b
+                main> resend
+                main> withdraw north b
+                """));
+        assertThat(played.getLast().answer().verdict()).isEqualTo(Answer.Verdict.CONFIRMED);
+    }
+
+    @Test
+    void aWithdrawalIsConfirmedThoughAnUnsentBidIsToHaveItsLine() {
         List<Played> played = Oracle.play(Transcript.steps("""
                 main> place north 30 b
                 main outage> place north 35 a #1
