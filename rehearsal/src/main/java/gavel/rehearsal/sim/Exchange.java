@@ -72,6 +72,11 @@ final class Exchange {
         order(atNs, new Instruction.Credit("credit-" + given, List.of(transfer(trader, 200))));
     }
 
+    /** All that most accounts start with, so that any charge eats into it. */
+    void payOut(long atNs, Trader trader) {
+        order(atNs, new Instruction.PayOut("payout-" + given, List.of(transfer(trader, 200))));
+    }
+
     void allow(long atNs, Trader trader) {
         order(atNs, new Instruction.Allow(List.of(new Instruction.Allowance(trader.account(), dice.between(1, 500)))));
     }

@@ -4,6 +4,7 @@ import static gavel.rehearsal.sim.world.Agenda.MS;
 
 import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
+import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.protocol.close.Report;
 import gavel.protocol.quorum.Vote;
@@ -137,6 +138,16 @@ final class Nemesis implements Network.Tap {
         }
     }
 
+    /** Faults among the votes for new rules, which begin at about this time. */
+    void troubleTheAdoption(long atNs) {
+        Step word = new Step(LogMessage.Knows.class, Optional.empty());
+        for (int left = dice.between(0, 2); left > 0; left--) {
+            Ambush ambush = new Ambush(Optional.of(word), dice.between(1, 2 * size.validators()));
+            agenda.at(atNs, () -> ambushes.add(ambush));
+        }
+        agenda.at(atNs, faults::backUp);
+    }
+
     /** Faults all through a long aftermath, in which settled auctions leave memory. */
     void troubleUntil(long fromNs, long untilNs) {
         for (long atNs = fromNs; atNs < untilNs; atNs += dice.spanNs(300, 8000)) {
@@ -164,8 +175,6 @@ final class Nemesis implements Network.Tap {
      * are left as they are, or stopped. The liars run on.
      */
     List<Machine> heal() {
-        faults.end();
-        network.change(network.weather().calmed());
         List<Machine> healed = new ArrayList<>();
         for (int shard = 0; shard < size.shards(); shard++) {
             List<Machine> honest = fleet.inShard(shard).stream()
@@ -174,6 +183,14 @@ final class Nemesis implements Network.Tap {
             healed.addAll(
                     dice.some(honest, dice.chance(0.6) ? size.quorum() : dice.between(size.quorum(), honest.size())));
         }
+        heal(healed);
+        return healed;
+    }
+
+    /** The same for these processes. */
+    void heal(List<Machine> healed) {
+        faults.end();
+        network.change(network.weather().calmed());
         agenda.tell(() -> "HEALING " + healed);
         network.clear();
         splitTwins();
@@ -188,10 +205,9 @@ final class Nemesis implements Network.Tap {
                 machine.crash();
             }
         }
-        return healed;
     }
 
-    private void strikeAt(long atNs) {
+    void strikeAt(long atNs) {
         agenda.at(atNs, () -> faults.strike(dice.pick(kinds), dice.pick(fleet.all())));
     }
 

@@ -7,6 +7,7 @@ import static gavel.rehearsal.sim.world.Agenda.SECOND;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.opening.Opening;
+import gavel.protocol.Edition;
 import gavel.rehearsal.sim.cast.Capacity;
 import gavel.rehearsal.sim.cast.Keys;
 import gavel.rehearsal.sim.cast.Market;
@@ -42,6 +43,7 @@ import java.util.function.UnaryOperator;
  */
 public final class Simulation {
     private static final long PROMISED_NS = 30 * SECOND;
+    private static final long BIDDING_NS = 3500 * MS;
     private static final int CALM_BIDS = 6;
     private static final int READS = 16;
     private static final long LOOK_EVERY_NS = 50 * MS;
@@ -79,7 +81,7 @@ public final class Simulation {
         plot = Plot.draw(size, dice).orCabal(size, plotters).orHoarding(plotters);
         scale = Scale.draw(root.fork());
         bustleDice = Optional.of(root.fork()).filter(Dice::nextBoolean);
-        keys = Keys.of(size);
+        keys = Keys.of(size, Upgrade.firstRules(seed));
         agenda = new Agenda(detail, trace);
         network = new Network(agenda, Weather.draw(dice), dice.fork());
         witness = new Witness(keys, plot.lies().keySet(), agenda);
@@ -122,24 +124,65 @@ public final class Simulation {
 
     private String heading() {
         return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale
-                + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "");
+                + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "")
+                + (hasUpgrade() ? "; upgrade" : "");
+    }
+
+    private boolean hasUpgrade() {
+        return keys.cluster().roster().rules() != Edition.NEWEST;
     }
 
     private void live() {
         agenda.tell(this::heading);
         openAccounts();
-        long lastCloseNs = planAuctions();
+        long lastCloseNs = hasUpgrade() ? liveThroughUpgrade() : planAuctions(BIDDING_NS);
         runUntil(planHealing(lastCloseNs), () -> false);
         List<Machine> healed = nemesis.heal();
         requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
         if (dice.chance(0.25)) {
             requireAnotherAuction(healed);
         }
+        if (hasUpgrade()) {
+            requireAllToFollow();
+        }
+    }
+
+    /** Lists auctions before the upgrade, and more at about the block that adopts the new rules. Returns the last close. */
+    private long liveThroughUpgrade() {
+        Upgrade upgrade = new Upgrade(fleet, exchange, agenda, dice.fork());
+        long upgradedNs = upgrade.roll();
+        long olderCloseNs = planAuctions(Math.max(BIDDING_NS, upgradedNs - agenda.nowNs() + dice.nextLong(8 * SECOND)));
+        upgrade.moveMoney(market.traders(), olderCloseNs);
+        nemesis.troubleTheAdoption(upgradedNs);
+        runUntil(upgradedNs, () -> false);
+        runUntil(upgradedNs + (dice.chance(0.25) ? dice.nextLong(2 * SECOND) : 10 * SECOND), this::hasAdopted);
+        if (dice.nextBoolean()) {
+            nemesis.strikeAt(agenda.nowNs());
+        }
+        long lastCloseNs = Math.max(olderCloseNs, planAuctions(BIDDING_NS));
+        upgrade.moveMoney(market.traders(), lastCloseNs);
+        return lastCloseNs;
+    }
+
+    private boolean hasAdopted() {
+        return witness.rules() == Edition.NEWEST;
+    }
+
+    /** With every process back, only a liar may hold up the new rules. */
+    private void requireAllToFollow() {
+        List<Machine> honest = fleet.all().stream().filter(witness::isHonest).toList();
+        nemesis.heal(honest);
+        require(
+                agenda.nowNs(),
+                () -> hasAdopted() || !plot.lies().isEmpty()
+                        ? shortfall(honest)
+                        : Optional.of("the old rules still hold"));
     }
 
     /** Early faults may well keep this from finishing. The day then goes on with whatever the log has. */
     private void openAccounts() {
         for (Machine machine : fleet.all()) {
+            machine.install(keys.cluster().roster().rules());
             machine.setClock(dice.nextLong(-5 * MS, 5 * MS));
             agenda.at(dice.spanNs(0.1, 200), machine::start);
         }
@@ -153,9 +196,9 @@ public final class Simulation {
     }
 
     /** Returns the last close. */
-    private long planAuctions() {
+    private long planAuctions(long biddingNs) {
         long startNs = agenda.nowNs();
-        long firstCloseNs = startNs + 3500 * MS;
+        long firstCloseNs = startNs + biddingNs;
         long lastCloseNs = firstCloseNs;
         Optional<Bustle> bustle = bustleDice.map(own -> new Bustle(market, exchange, fleet, agenda, own));
         int auctions = dice.pick(List.of(1, 1, 2, 2, 3));
@@ -163,7 +206,9 @@ public final class Simulation {
             boolean first = number == 1;
             long closeNs = firstCloseNs + (first || dice.chance(0.35) ? 0 : dice.nextLong(-500 * MS, 3 * SECOND));
             Sale sale = market.roughSale(
-                    "auction-" + number, closeNs, first ? dice.between(100, 140) : dice.between(6, 40));
+                    "auction-" + (witness.auctions().size() + 1),
+                    closeNs,
+                    first ? dice.between(100, 140) : dice.between(6, 40));
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);

@@ -7,6 +7,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.crypto.tdh2.Quorum;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.rehearsal.sim.world.Dice;
 import gavel.wire.Digest;
@@ -20,11 +21,18 @@ import java.util.stream.Stream;
 
 /** A cluster with all of its secret keys. */
 public record Keys(Cluster cluster, SigningKey exchange, List<SigningKey> identities, List<KeyShare> shares) {
-    /** A ceremony costs as much as a day, so all days of one size share one. */
-    private static final Map<Size, Keys> BY_SIZE = new ConcurrentHashMap<>();
+    private record Kind(Size size, Edition rules) {}
+
+    /** A ceremony costs as much as a day, so all days with one kind of cluster share one. */
+    private static final Map<Kind, Keys> BY_KIND = new ConcurrentHashMap<>();
 
     public static Keys of(Size size) {
-        return BY_SIZE.computeIfAbsent(size, Keys::holdCeremony);
+        return of(size, Edition.NEWEST);
+    }
+
+    /** A cluster that starts with these rules. */
+    public static Keys of(Size size, Edition rules) {
+        return BY_KIND.computeIfAbsent(new Kind(size, rules), _ -> holdCeremony(size, rules));
     }
 
     public SigningKey identity(int validator) {
@@ -48,7 +56,7 @@ public record Keys(Cluster cluster, SigningKey exchange, List<SigningKey> identi
                 .combineScalars(quorum.stream().map(scalars::apply).toList());
     }
 
-    private static Keys holdCeremony(Size size) {
+    private static Keys holdCeremony(Size size, Edition rules) {
         Dice dice = new Dice(size.validators());
         SigningKey exchange = SigningKey.generate(dice);
         List<SigningKey> identities = Stream.generate(() -> SigningKey.generate(dice))
@@ -59,7 +67,8 @@ public record Keys(Cluster cluster, SigningKey exchange, List<SigningKey> identi
                 .mapToObj(i -> new Roster.Member(
                         "v" + (i + 1), identities.get(i).verifyingKey(), new Digest(0, 0, 0, i), nowhere))
                 .toList();
-        Roster roster = new Roster("simulated", 1, size.quorum(), size.shards(), exchange.verifyingKey(), members);
+        Roster roster =
+                new Roster("simulated", 1, size.quorum(), size.shards(), exchange.verifyingKey(), members).under(rules);
         List<Done> done = Ceremony.runInMemory(roster.id(), size.quorum(), identities, dice);
         return new Keys(
                 new Cluster(roster, done.getFirst().key()),

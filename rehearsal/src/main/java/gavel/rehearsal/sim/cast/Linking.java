@@ -124,7 +124,9 @@ public final class Linking {
 
     private BidKey keyOf(Bid bid) {
         Cluster cluster = sealer.cluster();
-        Scalar secret = Keys.of(new Size(cluster.size(), cluster.quorum(), cluster.shards()))
+        Scalar secret = Keys.of(
+                        new Size(cluster.size(), cluster.quorum(), cluster.shards()),
+                        cluster.roster().rules())
                 .whole();
         Element k = Group.standard()
                 .decode(bid.entry().ciphertext(0).u().bytes())

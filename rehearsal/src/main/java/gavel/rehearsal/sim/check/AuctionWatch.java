@@ -15,6 +15,7 @@ import gavel.core.message.BiddingMessage;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Rank;
@@ -267,8 +268,8 @@ public final class AuctionWatch {
         }
     }
 
-    void close(Books.Admitted admitted) {
-        model = new NaiveTally(cluster, sale, cluster.roster().rules(), admitted, copies());
+    void close(Edition rules, Books.Admitted admitted) {
+        model = new NaiveTally(cluster, sale, rules, admitted, copies());
         requireLateOutOfCut();
     }
 

@@ -3,6 +3,7 @@ package gavel.rehearsal.sim.check;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.tally.Status;
@@ -80,7 +81,7 @@ final class Books {
     }
 
     /** Takes an order about accounts that the log did not refuse. */
-    void apply(Instruction instruction) {
+    void apply(Instruction instruction, Edition rules) {
         switch (instruction) {
             case Instruction.Enrol(var rows) ->
                 rows.forEach(row -> {
@@ -91,7 +92,7 @@ final class Books {
                             .forEach(auction -> auction.getValue().accounts().put(row.key(), row.account()));
                 });
             case Instruction.Credit(var _, var rows) ->
-                rows.forEach(row -> move(row.account(), row.amount().cents(), 0, 0));
+                rows.forEach(row -> credit(row.account(), row.amount().cents(), rules));
             case Instruction.PayOut(var _, var rows) -> {
                 rows.forEach(row ->
                         payouts.add(new Payout(row.account(), row.amount().cents(), new HashSet<>(unsettled()))));
@@ -191,6 +192,20 @@ final class Books {
         unsettled.remove(auction);
         payouts.forEach(payout -> payout.waitsFor().remove(auction));
         payWhatIsDue();
+    }
+
+    /** Under the rules of 4.0.0, a payout that charges have eaten into makes that up from the credit. */
+    private void credit(String account, long cents, Edition rules) {
+        long left = of(account).balance();
+        for (int i = 0; i < payouts.size(); i++) {
+            Payout payout = payouts.get(i);
+            if (rules.has(Edition.V5) && payout.account().equals(account)) {
+                long covered = Math.min(left, payout.cents());
+                payouts.set(i, new Payout(account, covered, payout.waitsFor()));
+                left -= covered;
+            }
+        }
+        move(account, cents, 0, 0);
     }
 
     private void payWhatIsDue() {

@@ -8,6 +8,7 @@ import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import gavel.core.Validator;
 import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
@@ -40,6 +41,7 @@ final class LogWatch {
     private final Set<Integer> liars;
     private final Agenda agenda;
     private final Function<Digest, AuctionWatch> auctions;
+    private final RulesWatch rules;
     private final Books books = new Books();
     private final Map<Long, BlockHeader> committed = new HashMap<>();
     private final Map<Digest, Map<Integer, Vote>> commitVotes = new HashMap<>();
@@ -49,10 +51,16 @@ final class LogWatch {
     private final List<Map<String, Books.Position>> moneyByHeight = new ArrayList<>(List.of(Map.of()));
     private final Map<Machine, Long> inspectedHeights = new HashMap<>();
 
-    LogWatch(Cluster cluster, Set<Integer> liars, Agenda agenda, Function<Digest, AuctionWatch> auctions) {
+    LogWatch(
+            Cluster cluster,
+            Set<Integer> liars,
+            Agenda agenda,
+            RulesWatch rules,
+            Function<Digest, AuctionWatch> auctions) {
         this.cluster = cluster;
         this.liars = liars;
         this.agenda = agenda;
+        this.rules = rules;
         this.auctions = auctions;
     }
 
@@ -85,6 +93,7 @@ final class LogWatch {
         validator.log().state().commit().ifPresent(this::learn);
         replay();
         ONE_LOG.require(height <= height(), () -> machine + " applied block " + height + ", which is not committed");
+        rules.inspect(machine, ledger);
         Map<String, Books.Position> actual = Books.positions(ledger);
         Map<String, Books.Position> expected = moneyByHeight.get((int) height);
         MONEY_MATCHES_THE_MODEL.require(
@@ -153,15 +162,18 @@ final class LogWatch {
                 });
             case Command.OrderV1 _ -> PROGRESS.require(false, () -> "an order was logged in its retired form");
             case Command.PublishBlind _ -> PROGRESS.require(false, () -> "a blind with no proof was logged");
-            case Command.PublishProvedBlind _, Command.HoldShard _, Command.AdoptRules _ -> {}
+            case Command.AdoptRules adopt -> rules.adopt(header.height(), adopt.edition());
+            case Command.PublishProvedBlind _, Command.HoldShard _ -> {}
         }
     }
 
     private void apply(Order order, Outcome outcome) {
         switch (outcome) {
-            case Outcome.Applied _ -> books.apply(order.instruction());
-            case Outcome.Listed(Digest auction) ->
+            case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
+            case Outcome.Listed(Digest auction) -> {
+                rules.list(auction);
                 books.list(auction, auctions.apply(auction).sale().listing().closeNs());
+            }
             case Outcome.Cancelled(Digest auction, var _) -> {
                 auctions.apply(auction).cancel();
                 books.cancel(auction);
@@ -190,8 +202,9 @@ final class LogWatch {
         List<AuctionWatch> unsettled = books.unsettled().stream().map(auctions).toList();
         if (unsettled.stream().noneMatch(AuctionWatch::isClosed)) {
             unsettled.stream().filter(AuctionWatch::isCut).findFirst().ifPresent(auction -> {
-                agenda.tell(() -> "close entry of " + auction.sale());
-                auction.close(books.close(auction.sale().id()));
+                Edition edition = rules.of(auction.sale().id());
+                agenda.tell(() -> "close entry of " + auction.sale() + " under " + edition);
+                auction.close(edition, books.close(auction.sale().id()));
             });
         }
     }

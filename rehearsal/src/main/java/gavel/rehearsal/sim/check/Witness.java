@@ -11,6 +11,7 @@ import gavel.core.message.Memory;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
+import gavel.protocol.Edition;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
@@ -33,6 +34,7 @@ public final class Witness implements Network.Tap {
     private final Set<Integer> liars;
     private final Agenda agenda;
     private final Map<Digest, AuctionWatch> auctions = new LinkedHashMap<>();
+    private final RulesWatch rules;
     private final LogWatch log;
     private final Eavesdropper eavesdropper;
     private final OpenerWatch openers = new OpenerWatch();
@@ -42,7 +44,8 @@ public final class Witness implements Network.Tap {
         this.keys = keys;
         this.liars = liars;
         this.agenda = agenda;
-        this.log = new LogWatch(keys.cluster(), liars, agenda, this::auction);
+        this.rules = new RulesWatch(keys.cluster().roster().rules());
+        this.log = new LogWatch(keys.cluster(), liars, agenda, rules, this::auction);
         this.eavesdropper = new Eavesdropper(keys, liars);
     }
 
@@ -66,6 +69,11 @@ public final class Witness implements Network.Tap {
         return log.outcome(order);
     }
 
+    /** Those of the log's next block. */
+    public Edition rules() {
+        return rules.now();
+    }
+
     public long logHeight() {
         return log.height();
     }
@@ -79,6 +87,7 @@ public final class Witness implements Network.Tap {
             // The sender may have committed a cut, or the close entry, in this very event.
             from.validator().ifPresent(validator -> log.inspect(from, validator));
             from.validator().ifPresent(validator -> requireSmall(from, validator.self(), message));
+            rules.sent(from, to, message);
             eavesdropper.sent(from, message, bytes);
             if (message instanceof OpeningMessage.Propose propose) {
                 openers.sent(from, propose);

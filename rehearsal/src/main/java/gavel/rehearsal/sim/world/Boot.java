@@ -6,6 +6,7 @@ import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
 import gavel.core.message.Message;
+import gavel.protocol.Edition;
 import gavel.rehearsal.sim.world.Machine.Program;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -159,6 +160,11 @@ final class Boot implements Host, Store {
     public void send(List<Peer> to, Message message) {
         spend(1);
         machine.send(to, message);
+    }
+
+    @Override
+    public boolean knows(Peer peer, Edition rules) {
+        return machine.network.knows(peer, rules);
     }
 
     @Override

@@ -4,6 +4,7 @@ import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
+import gavel.protocol.Edition;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,7 @@ public final class Machine {
     private final String name;
     private Disk disk;
     private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
+    private Edition release = Edition.NEWEST;
     private boolean diskFull;
     private long startedAtNs;
     private long leastBacklogNs;
@@ -138,6 +140,17 @@ public final class Machine {
     public void swapDisk(Disk replacement) {
         crash();
         disk = replacement;
+    }
+
+    /** The newest rules that it claims to know. It runs today's core whatever they are. */
+    public Edition release() {
+        return release;
+    }
+
+    /** Crashes, and takes this release for the next start. */
+    public void install(Edition next) {
+        crash();
+        release = next;
     }
 
     /** As if it had other work all day, which is not simulated: its heartbeats report at least this backlog. */
