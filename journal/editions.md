@@ -44,3 +44,14 @@ Its entries are still taken, and the bid path is unchanged.
 `AdoptionTest` has liars, restarts, the week, snapshots and handovers, and `RollingUpgradeTest` the real links. Four validators in two shards were also upgraded from 4.0.0's own processes, one process at a time, while 4.0.0's command changed a bid.
 With seven of eight upgraded, and with the eighth stopped, the rules stayed. They changed within 5 s of its start. The old command went on in the open auction, was told to upgrade in the new one, and its export of an earlier one passed the new audit.
 A process that went back to 4.0.0 with an empty disk stayed unready while the others settled an auction, and caught up once it was upgraded.
+
+## In the simulator
+
+A second reader saw that every simulated roster named the newest edition, so neither the older rules nor the adoption met a simulated fault.
+Now [some days have an upgrade](../docs/simulator.md#upgrades). They start at seed 80,000, so the days that other tests rely on stay as they were. `UpgradeDaysTest` runs twelve.
+The first 160 broke no invariant. The log adopted the rules on 159, and on 111 an older auction reached its close entry after a newer one's listing.
+The model of the accounts lacked the new rule for a credit beside a waiting payout, and now has both.
+
+Three mistakes were patched in by hand, and each was caught within 15 days: a tally that always takes the new rules, credits under the wrong edition, and votes that do not wait for the last validator.
+The first two were tried on a draft, which missed the third. That is why half of the days have a straggler.
+These days have about twice the faults, and only about one entry in eight gets a receipt, so they test the adoption better than the older tally.
