@@ -54,4 +54,4 @@ The model of the accounts lacked the new rule for a credit beside a waiting payo
 
 Three mistakes were patched in by hand, and each was caught within 15 days: a tally that always takes the new rules, credits under the wrong edition, and votes that do not wait for the last validator.
 The first two were tried on a draft, which missed the third. That is why half of the days have a straggler.
-These days have about twice the faults, and only about one entry in eight gets a receipt, so they test the adoption better than the older tally.
+These days have about twice the faults, and only about one entry in six gets a receipt, so they test the adoption better than the older tally.
