@@ -221,7 +221,7 @@ components:
         closeNs: {$ref: "#/components/schemas/Time"}
         lots: {type: integer}
         stage: {type: string, enum: [open, closed, unlocked, settled, cancelled]}
-        edition: {type: integer, description: That of its rules. It is missing if the auction was listed under those of 4.0.0.}
+        edition: {type: string, description: That of its rules. It is missing if the auction was listed under those of 4.0.0.}
         withdrawn: {type: array, items: {type: integer}}
         reason: {type: string}
     Listing:
