@@ -8,4 +8,4 @@
 
 **Fix.** The answer also says whether the key is an account's present one, which then overrules the old ledger.
 
-**Test.** `ReadmittedAfterHandoverTest` shows it.
+**Test.** `NewKeyAfterHandoverTest.soDoesOneThatIsReadmittedAfterTheHandover`.

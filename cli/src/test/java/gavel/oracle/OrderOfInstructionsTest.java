@@ -108,6 +108,28 @@ class OrderOfInstructionsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the last change loses to the one before it", withExceptions = AssertionError.class)
+    void aChangeOnASlowLineBeatsAnEarlierOne() {
+        check("""
+                other slow_answers> place DE 20x60
+                main> replace DE 30x70
+                other slow_questions> replace DE 20x60
+                stands DE 20x60
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the folder takes the void bid for a standing one", withExceptions = AssertionError.class)
+    void aVoidBidDoesNotStopANewOneOnASlowLine() {
+        check("""
+                other java> place north 20
+                revoke
+                other java slow_questions> place north 36
+                stands north 36
+                """);
+    }
+
+    @Test
     void aBookThatGetsNoTimeIsDatedByItsReceipt() {
         check("""
                 main> place north 42
