@@ -21,3 +21,35 @@ That is 300,000 bids, a fifth of the standard day. Every run kept every promise 
 Every median but that of the early missed bids is worse, and the two ranges overlap on every figure. The time to results
 and the last safe moment were worse in all three pairs, so they may be a real cost: 13% and 80 ms by the medians. The
 fixes were timed together, so the runs do not say which one costs it.
+
+## A second timing, at f227b819
+
+After more fixes, f227b819 was timed against 4.0.0 with the same command. Each ran three times, in turn and with no
+warm-up, on an otherwise idle virtual machine with 32 cores and a shared host. No run failed: every run kept every
+promise and passed its audit.
+
+| run | 4.0.0, first | second | third | f227b819, first | second | third |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush wait, ms | 983 | 791 | 1,049 | 887 | 947 | 1,068 |
+| rush wait up to 400 ms before the close, ms | 860 | 642 | 1,049 | 744 | 947 | 1,068 |
+| median wait, ms | 74 | 55 | 61 | 76 | 61 | 61 |
+| missed bids | 2,006 | 232 | 0 | 310 | 151 | 32 |
+| missed bids sent 400 ms or more before the close | 0 | 0 | 0 | 0 | 0 | 0 |
+| last safe moment, ms before the close | 360 | 290 | 230 | 270 | 270 | 260 |
+| time to results, ms | 3,848 | 3,239 | 3,649 | 4,959 | 4,424 | 4,452 |
+| processor time for each bid, µs | 2,601 | 2,483 | 2,643 | 2,884 | 2,792 | 2,834 |
+| the generator's lateness at 99.9%, ms | 29 | 34 | 59 | 28 | 59 | 87 |
+| time the cores waited for the host, s | 188 | 4 | 26 | 71 | 6 | 17 |
+
+Two figures show a cost: on each, every run of f227b819 was worse than every run of 4.0.0. By the medians, the time to
+results rose 22% (3,649 to 4,452 ms) and the processor time for each bid 9% (2,601 to 2,834 µs).
+
+On every other figure the ranges overlap, so the runs show neither a cost nor a gain, and do not rule out a small one.
+The medians are better for the rush wait (983 to 947 ms), the missed bids (232 to 151) and the last safe moment (290 to
+270 ms), so the 80 ms of the first timing did not recur. They are worse for the rush wait up to 400 ms before the close
+(860 to 947 ms) and the generator's lateness (34 to 59 ms), and the same for the median wait (61 ms).
+
+The first pair waited longest for the host, above all the run of 4.0.0 that missed 2,006 bids; the runs do not show that
+the wait caused the misses. Three runs each, on one seed and a fifth of the day, give only a rough size for the two
+costs. They do not say which fix is the cause. Nor do they measure what was added since 15c20440, which was timed on
+another occasion.
