@@ -44,6 +44,17 @@ final class Command {
                     .toList());
         }
 
+        /** The folder's single words that have been given above its own since. */
+        List<Word> laterOwnWords() {
+            List<Word> own = lastSeals();
+            return auction.look(view -> own.stream()
+                    .flatMap(word -> view.line(word.id).above(word))
+                    .filter(word -> word.isOwn() && word.witness().equals(word))
+                    .filter(word -> view.counts(word) && !word.hasFailed() && !word.isHeldBack())
+                    .distinct()
+                    .toList());
+        }
+
         /** Its words as they were last sealed, but for those that cannot go yet. */
         List<Word> toSend() {
             return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
@@ -361,6 +372,18 @@ final class Command {
             dated = stored.toSend();
         }
         Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);
+        Outcome outcome = judge(request, stored, reading);
+        if (reading.shortfall().isPresent()
+                || outcome.rows().stream().noneMatch(row -> row.why().equals(Optional.of(Verdicts.CONTESTED)))) {
+            return outcome;
+        }
+        // Another thread's later word is on its way, and its receipt settles this one too.
+        auction.sender.send(stored.laterOwnWords(), Progress.NONE, patience);
+        return judge(request, stored, reading);
+    }
+
+    private Outcome judge(Optional<Request> request, Stored stored, Survey.Reading reading) {
+        OwnAuction auction = stored.auction();
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
