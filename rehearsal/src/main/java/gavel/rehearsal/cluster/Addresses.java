@@ -4,14 +4,20 @@ import gavel.core.host.Peer;
 import gavel.node.NodeConfig;
 import gavel.protocol.Roster.Endpoint;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Ways to give each process of a cluster its host and ports. */
@@ -31,6 +37,15 @@ public final class Addresses {
     /** Ports on this machine that nothing listens on now, and that no other rehearsal will take. */
     public static Function<Peer, Endpoint> loopback() {
         return _ -> new Endpoint(LOOPBACK, nextPort(), nextPort());
+    }
+
+    /** The same, for a cluster that outlives this JVM. While its folder exists, other clusters take its ports last. */
+    static Function<Peer, Endpoint> loopbackKeptBy(Path folder) {
+        return loopback().andThen(endpoint -> {
+            keep(endpoint.peerPort(), folder);
+            keep(endpoint.apiPort(), folder);
+            return endpoint;
+        });
     }
 
     /**
@@ -60,13 +75,7 @@ public final class Addresses {
 
     /** Claims a block by listening on its first port until this JVM ends, and returns that port. */
     private static int claimBlock() {
-        int blocks = (HIGHEST_PORT - LOWEST_PORT) / BLOCK;
-        int start = new SecureRandom().nextInt(blocks);
-        for (int i = 0; i < blocks; i++) {
-            int port = LOWEST_PORT + (start + i) % blocks * BLOCK;
-            if ((port - LOWEST_PORT) / STRETCH % 2 == 1) {
-                continue;
-            }
+        for (int port : blocksInTurn()) {
             try {
                 GUARDS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
                 return port;
@@ -75,6 +84,40 @@ public final class Addresses {
             }
         }
         throw new IllegalStateException("no ports are free from " + LOWEST_PORT + " to " + HIGHEST_PORT);
+    }
+
+    /** The blocks' first ports at random, with those that a folder keeps at the end. */
+    static List<Integer> blocksInTurn() {
+        List<Integer> blocks = IntStream.iterate(LOWEST_PORT, port -> port < HIGHEST_PORT, port -> port + BLOCK)
+                .filter(port -> (port - LOWEST_PORT) / STRETCH % 2 == 0)
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(blocks, new SecureRandom());
+        List<Integer> kept =
+                blocks.stream().filter(block -> Files.exists(keeper(block))).toList();
+        blocks.removeAll(kept);
+        blocks.addAll(kept);
+        return blocks;
+    }
+
+    static int blockOf(int port) {
+        return port - (port - LOWEST_PORT) % BLOCK;
+    }
+
+    private static void keep(int port, Path folder) {
+        Path link = keeper(blockOf(port));
+        try {
+            Files.deleteIfExists(link);
+            Files.createSymbolicLink(link, folder.toAbsolutePath());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A link to the folder of the last cluster that kept the block. */
+    private static Path keeper(int block) {
+        String name = "gavel-ports-" + System.getProperty("user.name") + "-" + block;
+        return Path.of(System.getProperty("java.io.tmpdir"), name);
     }
 
     private static boolean isFree(int port) {

@@ -33,7 +33,8 @@ public record StandingCluster(ClusterFolder folder) {
             throws IOException, InterruptedException {
         Folders.createEmpty(dir);
         try {
-            ClusterFolder folder = ClusterFolder.create(dir, validators, threshold, shards, Addresses.loopback());
+            ClusterFolder folder =
+                    ClusterFolder.create(dir, validators, threshold, shards, Addresses.loopbackKeptBy(dir));
             List<Peer> peers = folder.processes(_ -> true);
             try (Supervisor supervisor = new Supervisor(folder, peers, JvmSizing.SMALLEST)) {
                 supervisor.holdCeremony();
