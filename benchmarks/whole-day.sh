@@ -2,11 +2,16 @@
 # Rehearses one day on this machine with the checkout's ./gavel, and prints its figures.
 # The day runs in parts, so the validators are still up for an audit afterwards.
 #
-#     benchmarks/whole-day.sh [--audit] [OPTIONS OF gavel workload]
+#     benchmarks/whole-day.sh [--audit] [--busy-exchange] [OPTIONS OF gavel workload]
 set -euo pipefail
 audit=false
 if [[ ${1:-} == --audit ]]; then
   audit=true
+  shift
+fi
+busy=false
+if [[ ${1:-} == --busy-exchange ]]; then
+  busy=true
   shift
 fi
 work=$(mktemp -d)
@@ -27,13 +32,18 @@ validators=$!
 load=$!
 await_ready "$work/load.log" $load
 close=$(./gavel rehearse list "$work/plan" | tail -n 1)
+export GAVEL_CLUSTER=$work/plan/cluster/validator-1/cluster.json GAVEL_EXCHANGE_KEY=$work/plan/cluster/exchange.key
+if $busy; then
+  "$(dirname "$0")/busy-exchange.sh" "$work/exchange" $load >"$work/exchange.log" &
+  exchange=$!
+fi
 "$(dirname "$0")/last-seconds.py" "$close" $validators $load >&2
 wait $load || cat "$work/load.log" >&2
+if $busy; then wait "$exchange"; fi
 
 if $audit; then
-  export GAVEL_CLUSTER=$work/plan/cluster/validator-1/cluster.json
   auction=$(./gavel auction list --csv | sed -n 2p | cut -d, -f1)
-  ./gavel audit export "$auction" --key "$work/plan/cluster/exchange.key" --out "$work/export" >&2
+  ./gavel audit export "$auction" --key "$GAVEL_EXCHANGE_KEY" --out "$work/export" >&2
 fi
 kill $validators
 wait $validators || true
@@ -41,3 +51,4 @@ wait $validators || true
 if $audit; then
   ./gavel audit "$work/export" --chain "$work/chain.json" | tail -n 3
 fi
+if $busy; then cat "$work/exchange.log"; fi
