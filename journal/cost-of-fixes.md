@@ -53,3 +53,23 @@ The first pair waited longest for the host, above all the run of 4.0.0 that miss
 the wait caused the misses. Three runs each, on one seed and a fifth of the day, give only a rough size for the two
 costs. They do not say which fix is the cause. Nor do they measure what was added since 15c20440, which was timed on
 another occasion.
+
+## The whole standard day
+
+8e734d4b and de91bdf3 ran in turn, three times each, with all 21 validators and the load on one machine of 32 cores:
+
+    benchmarks/whole-day.sh --audit [--busy-exchange] --seed 7
+
+Only de91bdf3 had the busy exchange, since that can kill 4.0.0. It enrolled, credited and read 8 or 9 times in a run, from the listing to the result. Its commands share the cores, so these figures overstate the fixes' cost by an unknown amount.
+
+| run | 4.0.0, first | second | third | de91bdf3, first | second | third |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush wait, ms | 12,796 | 3,176 | 1,496 | 3,482 | 2,312 | 4,037 |
+| missed bids | 138,872 | 5,867 | 360 | 7,833 | 17,360 | 13,229 |
+| last safe moment, ms before the close | | 840 | 320 | 880 | 780 | 1,330 |
+| time to results, ms | 28,789 | 13,501 | 9,737 | 13,858 | 11,110 | 13,259 |
+| processor time for each bid, µs | 1,814 | 1,844 | 1,793 | 1,967 | 1,882 | 1,958 |
+| time the cores waited for the host, s | 3,009 | 383 | 68 | 89 | 372 | 174 |
+
+All three runs of de91bdf3 passed the check and the audit. The first run of 4.0.0, which its host starved, failed the check with 268 bids that were passed over.
+Processor time for each bid is 8% higher by the medians, with no overlap. The machine is full in the last second, and there de91bdf3 missed more bids than either unstarved run of 4.0.0.
