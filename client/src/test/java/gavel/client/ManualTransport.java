@@ -34,7 +34,7 @@ final class ManualTransport implements Transport, Errands {
     private static final long ONE_WAY_NS = ns(10);
 
     /** A request as it reached a validator. */
-    record Request(long atMs, int validator, Entries entries, int keep) {}
+    record Request(long atMs, int validator, Entries entries, long withinNs, int keep) {}
 
     private record Event(long atNs, long number, Runnable action) {}
 
@@ -160,7 +160,7 @@ final class ManualTransport implements Transport, Errands {
     @Override
     public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
         var _ = after(ONE_WAY_NS, () -> {
-            requests.add(new Request(nowMs(), validator, new Entries(entries), keep));
+            requests.add(new Request(nowMs(), validator, new Entries(entries), withinNs, keep));
             if (keeps.test(requests.getLast())) {
                 kept.add(listener);
                 return;

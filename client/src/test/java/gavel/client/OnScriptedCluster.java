@@ -1,5 +1,13 @@
 package gavel.client;
 
+import java.util.List;
+import java.util.Random;
+import gavel.wire.Digest;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Entries;
+import gavel.crypto.sign.SigningKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -18,5 +26,13 @@ abstract class OnScriptedCluster {
     void stop() {
         network.close();
         servers.close();
+    }
+
+    Entries entry(int seed) {
+        Random random = new Random(seed);
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Sealer.Value value =
+                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
+        return new Sealer(servers.cluster, Digest.ZERO).seal(List.of(value), random);
     }
 }

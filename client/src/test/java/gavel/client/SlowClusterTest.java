@@ -106,12 +106,4 @@ class SlowClusterTest extends OnScriptedCluster {
         client.swamped = true;
         return client;
     }
-
-    private Entries entry(int seed) {
-        Random random = new Random(seed);
-        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        Sealer.Value value =
-                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
-        return new Sealer(servers.cluster, Digest.ZERO).seal(List.of(value), random);
-    }
 }

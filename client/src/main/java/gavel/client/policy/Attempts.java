@@ -44,6 +44,11 @@ final class Attempts {
         return !any(attempt -> attempt.notices > 0 || !attempt.route.isSilent(nowNs));
     }
 
+    /** Whether a validator has the entries, and no connection is left to ask. */
+    boolean mayBeWithLiarsAlone(Routes routes) {
+        return holders() > 0 && routes.best(asked(), Route::isLinked).isEmpty();
+    }
+
     /** So few may be liars or out of room, and an open connection would always be preferred to a new one. */
     boolean isCornered(Routes routes) {
         return (busy.size() > 0 || refusers.size() > 0)

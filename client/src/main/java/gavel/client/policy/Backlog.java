@@ -27,7 +27,7 @@ final class Backlog {
     private long filledNs;
     private long wokenNs;
 
-    /** When the latest delivery that has a receipt began. */
+    /** When the latest request that has a receipt was sent. */
     private long servedNs;
 
     /** While a large backlog is being woken, the turn that this has reached. */
@@ -68,17 +68,17 @@ final class Backlog {
     }
 
     /**
-     * Whether a delivery that a validator holds is merely waiting for its turn: an older one is held too, and none that began
-     * over {@code marginNs} later has a receipt. The oldest then looks for a quicker validator on behalf of all.
+     * Whether a delivery that a validator holds is merely waiting for its turn: an older one is held too, and no request that was sent
+     * over {@code marginNs} after it began has a receipt. The oldest then looks for a quicker validator on behalf of all.
      */
     boolean isInItsTurn(long turn, long startNs, long marginNs) {
         Map.Entry<Long, Waiter> oldest = waiting.firstEntry();
         return oldest != null && oldest.getKey() < turn && oldest.getValue().isHeld() && servedNs - startNs < marginNs;
     }
 
-    /** A delivery that began then has got in. The others try once the rest of that answer has been heard. */
-    void wake(long startNs) {
-        servedNs = startNs - servedNs > 0 ? startNs : servedNs;
+    /** A request that was sent then has got in. The others try once the rest of that answer has been heard. */
+    void wake(long sentNs) {
+        servedNs = sentNs - servedNs > 0 ? sentNs : servedNs;
         if (!waking && !waiting.isEmpty()) {
             waking = true;
             var _ = transport.after(restNs(wokenNs), this::wakeAll);

@@ -256,7 +256,7 @@ public final class Delivery {
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
             }
-            routes.backlog.wake(startNs);
+            routes.backlog.wake(attempt.sentNs);
         }
         if (found.retryAfterMs >= 0) {
             onBusy(attempt, MILLISECONDS.toNanos(found.retryAfterMs));

@@ -355,8 +355,8 @@ public final class Routes {
         if (order == 0) {
             order = Boolean.compare(other.isOpen(), one.isOpen());
         }
-        if (order == 0 && one.isSilent(nowNs)) {
-            // Unanswered entries are the only sign of which queue is longer.
+        if (order == 0 && (one.isSilent(nowNs) || one.grade(nowNs) == Grade.SLOW)) {
+            // Unanswered entries are the only sign of which queue is longer, or of who sits on them.
             order = Integer.compare(one.entriesInFlight(), other.entriesInFlight());
         }
         return order == 0 && one.isOpen() ? Long.signum(other.heardNs() - one.heardNs()) : order;
