@@ -33,7 +33,7 @@ public abstract class ClusterAction extends Action {
     private @Nullable Successors successors;
     private Doubt doubt = new Doubt();
     private boolean refusalIsInDoubt;
-    private BooleanSupplier choiceHolds = () -> true;
+    private Optional<BooleanSupplier> choiceHolds = Optional.empty();
 
     protected abstract Exit run(Client client) throws Exception;
 
@@ -76,24 +76,33 @@ public abstract class ClusterAction extends Action {
 
     /** For a command that chose its auction without a quorum, and may last until one can confirm the choice. */
     final void confirmAtEnd(BooleanSupplier choiceHolds) {
-        this.choiceHolds = choiceHolds;
+        this.choiceHolds = Optional.of(choiceHolds);
     }
 
     private Exit runOnce(Client client) throws Exception {
         dropDoubt();
-        confirmAtEnd(() -> true);
+        choiceHolds = Optional.empty();
         Exit exit;
         try {
             exit = run(client);
-        } catch (Failure | ClusterException e) {
-            refusalIsInDoubt = isRefusal(e) && (doubt.isRaised() || !choiceHolds.getAsBoolean());
+        } catch (Failure | ClusterException | IllegalArgumentException e) {
+            refusalIsInDoubt = switch (Errors.explain(e).exit()) {
+                case FAILED -> doubt.isRaised() || !confirmsChoice();
+                // It may be a mere typing mistake, which must not wait for a quorum.
+                case BAD_INPUT -> doubt.isRaised() || choiceHolds.isPresent();
+                default -> false;
+            };
             throw e;
         }
-        if (!doubt.isRaised() && (exit != Exit.OK || choiceHolds.getAsBoolean())) {
+        if (!doubt.isRaised() && (exit != Exit.OK || confirmsChoice())) {
             return exit;
         }
         note(OUT_OF_DATE);
         return exit == Exit.OK ? Exit.UNAVAILABLE : exit;
+    }
+
+    private boolean confirmsChoice() {
+        return choiceHolds.map(BooleanSupplier::getAsBoolean).orElse(true);
     }
 
     /** For a command that serves until it is stopped. It asks now and then whether the cluster has handed over, and then runs again at the successor. */
@@ -132,19 +141,16 @@ public abstract class ClusterAction extends Action {
         if (!(failure instanceof Failure.EarlierAuction) || known.size() == 1) {
             if (refusalIsInDoubt) {
                 note(OUT_OF_DATE);
-                throw new Failure(Exit.UNAVAILABLE, String.valueOf(failure.getMessage()));
+                // To a trader, 3 would say that a command with a mistake is stored and may yet count.
+                if (Errors.explain(failure).exit() != Exit.BAD_INPUT) {
+                    throw new Failure(Exit.UNAVAILABLE, String.valueOf(failure.getMessage()));
+                }
             }
             throw failure;
         }
         List<Cluster> earlier = known.subList(0, known.size() - 1);
         note("Looking for the auction in cluster " + earlier.getLast().id() + ", which may have been stopped.");
         return runAtLatest(earlier);
-    }
-
-    private static boolean isRefusal(RuntimeException e) {
-        return e instanceof Failure failure
-                ? failure.exit() == Exit.FAILED
-                : e instanceof ClusterException refusal && refusal.isRefusal();
     }
 
     /** A cluster that has handed over still answers reads. A command that shows the present calls this before it prints. */

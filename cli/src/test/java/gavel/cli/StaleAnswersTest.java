@@ -283,6 +283,18 @@ class StaleAnswersTest {
     }
 
     @Test
+    void aMistakeThatMayRestOnItSaysSo() {
+        for (boolean doubted : List.of(false, true)) {
+            stale = doubted;
+            Ran ran = run("exchange withdraw-lots NAME east");
+            assertThat(ran.exit()).as(ran.toString()).isEqualTo(Exit.BAD_INPUT.code());
+            assertThat(ran.err().contains("may be out of date")).as(ran.toString()).isEqualTo(doubted);
+        }
+        stale = false;
+        ok("exchange cancel NAME --reason Done");
+    }
+
+    @Test
     void anAuctionThatHasEndedIsStillReadByItsId() {
         AuctionInfo first = auction();
         ok("exchange cancel NAME --reason Storm");
