@@ -1,15 +1,20 @@
 package gavel.cli.validator;
 
 import gavel.cli.Action;
+import gavel.cli.Errors;
 import gavel.cli.Exit;
+import gavel.cli.Failure;
 import gavel.node.Maintenance;
 import gavel.node.store.Archive;
 import gavel.protocol.ledger.Ended;
 import gavel.wire.Digest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,9 +23,27 @@ import picocli.CommandLine.Parameters;
 
 /** Ended auctions out of a process's store, and back. */
 final class Archives {
-    record Moved(String name, Digest auction, Path file) {}
+    record Moved(String name, Digest auction, Path file) {
+        String out() {
+            return name + " is now in " + file;
+        }
+
+        String in() {
+            return name + " is in the store";
+        }
+    }
 
     private Archives() {}
+
+    /** What has moved stays so, and a repeat would not name it. */
+    private static Failure after(List<Moved> moved, Function<Moved, String> line, Exception cause) {
+        Failure failure = Errors.explain(cause);
+        return new Failure(
+                failure.exit(),
+                moved.stream()
+                        .map(one -> "\nBut " + line.apply(one))
+                        .collect(Collectors.joining("", failure.getMessage(), "")));
+    }
 
     @Command(
             name = "archive",
@@ -61,9 +84,11 @@ final class Archives {
                     store.compact();
                     bar.step();
                 }
+            } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+                throw after(moved, Moved::out, e);
             }
             print(moved, out -> {
-                moved.forEach(one -> out.println(one.name() + " is now in " + one.file()));
+                moved.forEach(one -> out.println(one.out()));
                 if (moved.isEmpty()) {
                     out.println("Nothing to move: the store has no more than " + keep + " ended auctions that may go.");
                 }
@@ -94,8 +119,10 @@ final class Archives {
                     moved.add(new Moved(manifest.name(), manifest.auction(), file));
                     bar.step();
                 }
+            } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+                throw after(moved, Moved::in, e);
             }
-            print(moved, out -> moved.forEach(one -> out.println(one.name() + " is in the store")));
+            print(moved, out -> moved.forEach(one -> out.println(one.in())));
             return Exit.OK;
         }
     }

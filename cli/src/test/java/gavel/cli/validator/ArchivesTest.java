@@ -105,6 +105,13 @@ class ArchivesTest {
     }
 
     @Test
+    void aCommandThatFailsHalfWayNamesWhatItHasMoved() throws IOException {
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        Path file = Folders.walk(folder.resolve("shelf")).getLast();
+        admin.refused(UNARCHIVE + file + " @missing.zip", 2, "tuesday is in the store");
+    }
+
+    @Test
     void runningProcessesArchiveAnAuctionAndTakeItBack() throws Exception {
         admin.start(CONFIGS);
         String rows = "auction rows north --auction tuesday" + CLUSTER;

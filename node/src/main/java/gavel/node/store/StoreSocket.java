@@ -30,7 +30,7 @@ public final class StoreSocket implements AutoCloseable {
     private static final Duration UNUSED_WITHIN = Duration.ofSeconds(30);
 
     /** A process stops when its disk is full, so a command must leave it room for a standard day. */
-    private static final long SPARE_BYTES = 1L << 30;
+    static final long SPARE_BYTES = 1L << 30;
 
     private static final Refused NEAR_A_CLOSE =
             new Refused("an auction is near its close. Give the command again once that is settled");
@@ -137,7 +137,8 @@ public final class StoreSocket implements AutoCloseable {
     private StoreMessage compact() throws IOException {
         try (Stream<Path> files = Files.list(database.folder())) {
             if (!hasRoomFor(files.mapToLong(file -> file.toFile().length()).sum())) {
-                return SHORT_OF_ROOM;
+                return new Refused(
+                        "to free the room of what is archived it must rewrite the store, and " + SHORT_OF_ROOM.why());
             }
         }
         return database.compactUntil(closeIsNear) ? new StoreMessage.Done() : NEAR_A_CLOSE;
