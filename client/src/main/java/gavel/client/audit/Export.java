@@ -1,6 +1,7 @@
 package gavel.client.audit;
 
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Names;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -28,14 +30,21 @@ import java.util.stream.IntStream;
  * file is a run of parts: each a four-byte length, then one {@link Wire} value.
  */
 public record Export(Path folder) {
-    /** Written last, so a folder that has it is a whole export. */
-    public record Manifest(Digest cluster, Digest auction, String name) {
+    /**
+     * Written last, so a folder that has it is a whole export.
+     *
+     * @param edition that of the log's last block, unless it is that of 4.0.0
+     */
+    public record Manifest(Digest cluster, Digest auction, String name, Optional<Edition> edition) {
         public Manifest {
             Names.check("auction", name);
         }
     }
 
-    private static final FileFormat<Manifest> MANIFEST = new FileFormat<>("export", 1, Manifest.class, false);
+    /** A release that cannot decode the log would call the export false, so the version keeps it out. */
+    private static final FileFormat<Manifest> MANIFEST =
+            new FileFormat<>("export", 1, 2, manifest -> manifest.edition().isPresent() ? 2 : 1, Manifest.class, false);
+
     private static final String MANIFEST_FILE = "export.json";
 
     /** A file of parts of one type. */

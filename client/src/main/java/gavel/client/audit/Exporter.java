@@ -107,7 +107,11 @@ public final class Exporter {
             copyShard(day, shard);
         }
         export.write(Export.BALANCES, balances(day).stream().toList());
-        Export.Manifest manifest = new Export.Manifest(cluster.id(), auction, ended.name());
+        Export.Manifest manifest = new Export.Manifest(
+                cluster.id(),
+                auction,
+                ended.name(),
+                day.stretch().ledger().rules().field());
         export.write(manifest);
         return manifest;
     }

@@ -3,6 +3,7 @@ package gavel.client.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import gavel.client.audit.Complaint.Verdict;
 import gavel.client.audit.Finding.Kind;
 import gavel.crypto.sign.SigningKey;
@@ -10,6 +11,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.file.Json;
 import gavel.protocol.lane.LaneId;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -51,6 +53,14 @@ class DamagedExportTest extends OnExportedDays {
     void aBidChangedAnywhereIsNamed(int offset) {
         entries[victim * Entries.SIZE + offset] ^= 1;
         assertNamed(Kind.CHANGED, slot, entries);
+    }
+
+    @Test
+    void oneWithNewerRulesHasAVersionThatOlderAuditorsRefuse() {
+        assertThat(Json.decode(JsonNode.class, export.read("export.json"))
+                        .path("version")
+                        .asInt())
+                .isEqualTo(2);
     }
 
     @Test
