@@ -19,6 +19,7 @@ import gavel.node.net.Network;
 import gavel.node.net.Protocols;
 import gavel.node.net.Site;
 import gavel.node.net.SocketWatcher;
+import gavel.node.store.DamagedCopies;
 import gavel.node.store.DataFolder;
 import gavel.node.store.Database;
 import gavel.node.store.DiskStore;
@@ -40,6 +41,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -64,6 +66,9 @@ public final class Node implements AutoCloseable {
     private final Monitor monitor;
     private final Metrics metrics = new Metrics();
     private final int apiPort;
+
+    /** Completes once no damaged store has the room that this one needs. */
+    private CompletionStage<Void> hasRoom = CompletableFuture.completedFuture(null);
 
     /** Takes over the database. */
     private Node(
@@ -175,12 +180,16 @@ public final class Node implements AutoCloseable {
         Group.warmUp();
         Seat seat = Seat.read(config);
         Jvm.whyNoVectors().ifPresent(seat.site().log(Node.class)::warn);
-        return new Node(
+        Node node = new Node(
                 new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share()),
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self()),
                 wrap,
                 inbound,
                 requests);
+        node.hasRoom = node.monitor
+                .recovered()
+                .thenRunAsync(new DamagedCopies(node.database.folder())::makeRoom, Thread::startVirtualThread);
+        return node;
     }
 
     /**
@@ -263,7 +272,7 @@ public final class Node implements AutoCloseable {
 
     /** The same for a node that was started with a wrapped host, whose like {@code wrap} must make. */
     public synchronized void warmUp(BiFunction<Seat, Host, Host> wrap) {
-        store.prepareLog();
+        var _ = hasRoom.thenRun(store::prepareLog);
         closers.push(WarmUp.start(monitor, wrap)::close);
     }
 

@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -101,7 +100,7 @@ public record DataFolder(Path path) {
                 throw e;
             }
             Path folder = store(cluster);
-            setAside(folder, String.valueOf(e.getMessage()));
+            new DamagedCopies(folder).setAside(String.valueOf(e.getMessage()));
             return open(folder, Owner.of(cluster, peer));
         }
     }
@@ -202,18 +201,5 @@ public record DataFolder(Path path) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static void setAside(Path folder, String why) {
-        Path aside = folder.resolveSibling(
-                folder.getFileName() + ".damaged-" + Instant.now().toEpochMilli());
-        try {
-            Files.move(folder, aside);
-            DurableFiles.syncFolder(DurableFiles.parent(folder));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        LOG.error(
-                "the store is damaged ({}). It is now in {}, and an empty one will refill from the peers", why, aside);
     }
 }

@@ -15,6 +15,8 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 
@@ -35,6 +37,7 @@ public final class Monitor {
     private final DiskStore store;
     private final Uplinks uplinks;
     private final LogCheck logCheck;
+    private final CompletableFuture<Void> recovered = new CompletableFuture<>();
     private volatile Health health;
     private volatile long lookedNs = System.nanoTime();
     private volatile long lateNs;
@@ -61,6 +64,11 @@ public final class Monitor {
 
     public Health health() {
         return health;
+    }
+
+    /** Completes on the core's thread. */
+    public CompletionStage<Void> recovered() {
+        return recovered;
     }
 
     /** Whether an unsettled auction closes this soon, or has closed. */
@@ -142,6 +150,7 @@ public final class Monitor {
         logged = now;
         if (now.active() && !before.active()) {
             log.info("recovery has ended; voting from log height {}", now.logHeight());
+            recovered.complete(null);
         }
         if (now.sealedEarly().isPresent() && !now.sealedEarly().equals(before.sealedEarly())) {
             log.warn("it {}", Health.explainEarlySeal(now.sealedEarly().get()));

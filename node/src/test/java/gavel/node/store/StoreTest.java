@@ -40,7 +40,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
@@ -154,11 +153,16 @@ class StoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the damaged store stays whole beside the new one", withExceptions = AssertionError.class)
     void aDamagedStoreRefillsInLittleMoreThanTheRoomThatItHad() throws Exception {
         fill();
         long hadBytes = PathUtils.sizeOfDirectory(data.path());
         Files.delete(file("CURRENT"));
+        open().close();
+        DamagedCopies damaged = new DamagedCopies(data.store(cluster));
+        damaged.makeRoom(hadBytes + 2 * StoreSocket.SPARE_BYTES);
+        assertThat(count(data.path())).as("with room for both").isEqualTo(2);
+
+        damaged.makeRoom(hadBytes / 2);
         fill();
         assertThat(PathUtils.sizeOfDirectory(data.path())).isLessThan(hadBytes * 3 / 2);
     }
