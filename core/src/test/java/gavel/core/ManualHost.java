@@ -4,14 +4,12 @@ import gavel.core.host.Busy;
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
-import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,9 +23,6 @@ public final class ManualHost extends VirtualHost {
 
     /** Other jobs never end, as behind a long backlog. */
     public boolean onlyUrgentWork;
-
-    /** The processes that run 4.0.0. */
-    Set<Peer> outdated = Set.of();
 
     private final List<Runnable> unsynced = new ArrayList<>();
     private long stoodStillNs;
@@ -63,11 +58,6 @@ public final class ManualHost extends VirtualHost {
     @Override
     public long monotonicNs() {
         return super.monotonicNs() + stoodStillNs;
-    }
-
-    @Override
-    public boolean knows(Peer peer, Edition rules) {
-        return !outdated.contains(peer);
     }
 
     @Override

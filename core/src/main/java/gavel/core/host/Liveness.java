@@ -60,7 +60,11 @@ public final class Liveness {
 
     /** Sends this beat's heartbeat, unless it is left out. A peer that is recovering is owed every one. */
     public void beat(
-            boolean isActive, long ownBacklogNs, boolean mayRest, int ownLotsThatFit, Consumer<Message> broadcast) {
+            boolean isActive,
+            long ownBacklogNs,
+            boolean mayRest,
+            int ownLotsThatFit,
+            Consumer<? super Message.Heartbeat> broadcast) {
         beats++;
         int[] rates = living().stream()
                 .filter(this::voting)
