@@ -1,13 +1,13 @@
 package gavel.client;
 
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Random;
-import gavel.wire.Digest;
-import gavel.protocol.bid.Sealer;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Entries;
-import gavel.crypto.sign.SigningKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 

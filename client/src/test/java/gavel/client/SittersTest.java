@@ -89,7 +89,8 @@ class SittersTest extends OnScriptedCluster {
         if (!lies) {
             var _ = client.after(
                     receiptNs,
-                    () -> listener.onAnswers(servers.receipts(Digest.ZERO, request.validator(), request.entries(), QUORUM)));
+                    () -> listener.onAnswers(
+                            servers.receipts(Digest.ZERO, request.validator(), request.entries(), QUORUM)));
         }
     }
 }

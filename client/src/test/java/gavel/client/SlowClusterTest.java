@@ -4,17 +4,11 @@ import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

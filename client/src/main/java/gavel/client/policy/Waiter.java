@@ -71,7 +71,8 @@ final class Waiter {
         attempts.tried = attempts.refusers;
         long holders = attempts.holders();
         boolean isDialsTurn = delivery.hasAsked() && transport.random().nextInt(TRIES_PER_DIAL) == 0;
-        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes)) && !routes.isServedSlowly();
+        boolean mayDial = (isDialsTurn || routes.hasOnlySilentConnections() || attempts.mayBeWithLiarsAlone(routes))
+                && !routes.isServedSlowly();
         boolean cornered = attempts.isCornered(routes);
         if (!isHeld()
                 || (holders <= routes.expendable()
