@@ -288,7 +288,9 @@ class StaleAnswersTest {
             stale = doubted;
             Ran ran = run("exchange withdraw-lots NAME east");
             assertThat(ran.exit()).as(ran.toString()).isEqualTo(Exit.BAD_INPUT.code());
-            assertThat(ran.err().contains("may be out of date")).as(ran.toString()).isEqualTo(doubted);
+            assertThat(ran.err().contains("may be out of date"))
+                    .as(ran.toString())
+                    .isEqualTo(doubted);
         }
         stale = false;
         ok("exchange cancel NAME --reason Done");

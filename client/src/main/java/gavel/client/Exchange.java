@@ -5,9 +5,11 @@ import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
@@ -104,10 +106,21 @@ public final class Exchange {
 
     /** Ends an auction without a result, if that is logged before its close entry. */
     public UrgentOrder cancel(Digest auction, String reason) {
+        return cancel(new Instruction.Cancel(auction, reason));
+    }
+
+    /** The same for one that is to be listed again with this close. Its lots keep their room until then, unless it has the rules of 4.0.0. */
+    public UrgentOrder cancel(AuctionInfo auction, String reason, long newCloseNs) {
+        return cancel(new Instruction.Cancel(
+                auction.id(),
+                Optional.of(newCloseNs).filter(_ -> auction.rules().has(Edition.V5)),
+                reason));
+    }
+
+    private UrgentOrder cancel(Instruction.Cancel cancel) {
         // Its date is compared with no close, so it need not wait for the validators' clocks.
         return urgently(
-                new Instruction.Cancel(auction, reason),
-                client.clock().dateNs().completeOnTimeout(Times.nowNs(), HEIGHT_PATIENCE_S, TimeUnit.SECONDS));
+                cancel, client.clock().dateNs().completeOnTimeout(Times.nowNs(), HEIGHT_PATIENCE_S, TimeUnit.SECONDS));
     }
 
     /** Takes the lots at these positions out of an auction, if that is signed before its close and logged before its cuts. */
@@ -119,6 +132,29 @@ public final class Exchange {
     /** Bars an account, also from the open auctions that its {@link Outcome.Barred} says it reached. */
     public UrgentOrder suspend(String account) {
         return urgently(new Instruction.Suspend(account, true));
+    }
+
+    /** Ends a suspension for later auctions. It is dated by the validators' clocks, so that any machine can tell what came after it. */
+    public CompletableFuture<Outcome> readmit(String account) {
+        Instruction readmit = new Instruction.Suspend(account, false);
+        return Futures.then(
+                height(heights().patiently()),
+                height -> Futures.then(
+                        client.clock().dateNs(),
+                        nowNs -> send(Order.sign(cluster, key, nowNs, new Order.After(height, readmit)))));
+    }
+
+    /** The date of the last one. It is empty if the ledger remembers none, or the validators run 4.0.0. */
+    public CompletableFuture<Optional<Long>> readmittedNs(String account) {
+        return Futures.orElse(
+                Futures.map(
+                        ask(
+                                Urls.readmission(Names.check("account", account)),
+                                Replies.Readmission.class,
+                                Optional.empty()),
+                        Replies.Readmission::issuedNs),
+                error -> error instanceof ClusterException e && e.isRefusal(),
+                () -> CompletableFuture.completedFuture(Optional.empty()));
     }
 
     /**

@@ -10,6 +10,7 @@ import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
+import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -21,12 +22,14 @@ final class HeapBudget {
 
     private final Self self;
     private final Collection<AuctionRun> runs;
+    private final IntSupplier keptLots;
     private final Room room = new Room();
 
     /** @param runs a live view */
-    HeapBudget(Self self, Collection<AuctionRun> runs) {
+    HeapBudget(Self self, Collection<AuctionRun> runs, IntSupplier keptLots) {
         this.self = self;
         this.runs = runs;
+        this.keptLots = keptLots;
     }
 
     /** Call it often. */
@@ -164,7 +167,11 @@ final class HeapBudget {
 
     private int lotsWeight() {
         return ShardLimits.ENTRIES_PER_LOT
-                * Math.max(0, lots() - ShardLimits.freeLotsIn(self.host().heapBytes()));
+                * Math.max(
+                        0,
+                        lots()
+                                + keptLots.getAsInt()
+                                - ShardLimits.freeLotsIn(self.host().heapBytes()));
     }
 
     private int lots() {

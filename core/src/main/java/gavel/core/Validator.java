@@ -87,7 +87,7 @@ public final class Validator {
         this.shares = new Shares(self, share, results);
         this.copier = new ResultCopier(self, results);
         this.otherShards = new OtherShards(self, results);
-        this.heap = new HeapBudget(self, runs.values());
+        this.heap = new HeapBudget(self, runs.values(), () -> log().keptLots());
         this.log = new ControlLog(self, heap::entriesTaken, this::followLedger);
         this.refill = new Refill(self, share, log, copier, runs::containsKey, heap::left);
         this.recovery = new Recovery(self, this::memoryFor, memories -> adopt(memories, this::inheritAuctions));
@@ -188,8 +188,7 @@ public final class Validator {
         return self.liveness().living().stream()
                 .filter(it -> it == self.validator() ? votes() : self.liveness().voting(it))
                 .filter(it -> sealedEarly(it).isEmpty())
-                .filter(it -> self.host()
-                        .knows(self.shardPeers().get(it - 1), log.ledger().rules()))
+                .filter(it -> knowsTheRules(self.shardPeers().get(it - 1)))
                 .toList();
     }
 
@@ -341,7 +340,7 @@ public final class Validator {
         self.congestion().tick();
         retireRuns();
         heap.apportion(log.ledger().accountCount());
-        self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), self::broadcast);
+        self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), this::send);
         refill.tick();
         cancelled.tick();
         if (self.active() && !refilled) {
@@ -361,6 +360,24 @@ public final class Validator {
                 && cancelled.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;
+    }
+
+    /** A peer that lacks the rules cannot know that it is left behind. Hearing no votes, it says that it is not ready. */
+    private void send(Message.Heartbeat beat) {
+        List<Peer> behind = self.shardPeers().stream()
+                .filter(peer -> self.liveness().alive(peer.validator()) && !knowsTheRules(peer))
+                .toList();
+        self.host()
+                .send(
+                        self.shardPeers().stream()
+                                .filter(peer -> !behind.contains(peer))
+                                .toList(),
+                        beat);
+        behind.forEach(peer -> self.send(peer, beat.inactive()));
+    }
+
+    private boolean knowsTheRules(Peer peer) {
+        return self.host().knows(peer, log.ledger().rules());
     }
 
     private void followLedger() {

@@ -35,7 +35,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
@@ -294,15 +295,43 @@ class SmallHeapTest {
 
     @Test
     void norOneWhoseRoomBidsHaveTakenSinceItWasCancelled() {
-        assertThat(listAgainAfterBidsHaveTakenItsRoom()).isEqualTo(NO_ROOM);
+        assertThat(listAgainAfterManyBids(Optional.empty())).isEqualTo(NO_ROOM);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a postponement is two orders, and the first cannot be told from one that is to make room",
-            withExceptions = AssertionError.class)
     void aPostponementIsListedHoweverManyBidsComeBetweenItsOrders() {
-        assertThat(listAgainAfterBidsHaveTakenItsRoom()).isInstanceOf(Outcome.Listed.class);
+        assertThat(listAgainAfterManyBids(Optional.of(Long.MAX_VALUE))).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new close", "plain cancellation", "listing"})
+    void becauseItsLotsKeepTheirRoomUntilThe(String end) {
+        Digest large = list(LOTS / 2, Duration.ofHours(1));
+        bid(list(1, Duration.ofHours(1)), 2 * LIMIT / 3);
+        order(new Instruction.Cancel(
+                large, Optional.of(agenda.nowNs() + Duration.ofSeconds(10).toNanos()), "postponed"));
+        stop();
+        start(SMALL, hosts.get(SMALL).disk, false);
+        agenda.runFor(Duration.ofSeconds(2));
+        assertThat(up.get(SMALL).outgrown()).isTrue();
+
+        auctions.clear();
+        switch (end) {
+            case "new close" -> agenda.runFor(Duration.ofSeconds(10));
+            case "plain cancellation" -> order(new Instruction.Cancel(large, "called off"));
+            default -> list(1, Duration.ofHours(1));
+        }
+        assertThat(up.get(SMALL).outgrown()).isFalse();
+    }
+
+    @Test
+    void andNoOtherListingTakesIt() {
+        order(new Instruction.Cancel(
+                list(2 * LOTS / 3, Duration.ofHours(1)), Optional.of(Long.MAX_VALUE), "postponed"));
+        shrinkAllHeaps();
+        assertThat(offer(1, 2 * LOTS / 3)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, 1)).isInstanceOf(Outcome.Listed.class);
+        assertThat(up.get(1).log().keptLots()).isEqualTo(2 * LOTS / 3);
     }
 
     @Test
@@ -370,10 +399,10 @@ class SmallHeapTest {
                 .isTrue();
     }
 
-    private Outcome listAgainAfterBidsHaveTakenItsRoom() {
+    private Outcome listAgainAfterManyBids(Optional<Long> newCloseNs) {
         Digest large = list(LOTS / 2, Duration.ofHours(1));
         Digest today = list(1, Duration.ofHours(1));
-        order(new Instruction.Cancel(large, "called off"));
+        order(new Instruction.Cancel(large, newCloseNs, "called off"));
         bid(today, 2 * LIMIT / 3);
         shrinkAllHeaps();
 

@@ -299,7 +299,7 @@ final class AuctionOrders {
             AddedLots.objection(client, all, old, listing.lots().size()).ifPresent(why -> {
                 throw refusal(client, why);
             });
-            if (cancel(client, old, reason)) {
+            if (cancel(client, old, client.exchange(key()).cancel(old, reason, listing.closeNs()))) {
                 note("Cancelled the auction that was to close at " + Words.time(old.closeNs()) + ".");
             }
         }
@@ -369,7 +369,10 @@ final class AuctionOrders {
             if (!auction.hasEnded() && !auction.id().toString().equals(name)) {
                 refuseARepeatForANamesake(client, auction);
             }
-            return conclude(client, cancel(client, auction, reason), auction.name());
+            return conclude(
+                    client,
+                    cancel(client, auction, client.exchange(key()).cancel(auction.id(), reason)),
+                    auction.name());
         }
 
         /** Validators that are too few to say which auction has a name still take a cancellation. */

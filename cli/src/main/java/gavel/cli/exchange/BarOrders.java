@@ -9,15 +9,17 @@ import gavel.client.ClusterException;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Imports;
+import gavel.client.Network;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
 import gavel.protocol.Names;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -55,7 +57,9 @@ final class BarOrders {
         final Exit bar(Client client, Optional<VerifyingKey> replacement, String whose, String done, String repeated) {
             Exchange exchange = client.exchange(key());
             FirstAttempt first = new FirstAttempt(
-                    attemptFile(this, account, replacement.isPresent() ? "revoke" : "suspend"), this::note);
+                    attemptFile(this, account, replacement.isPresent() ? "revoke" : "suspend"),
+                    client.cluster().id(),
+                    this::note);
             Outcome outcome = decided(
                     client.cluster(),
                     replacement.map(key -> exchange.revoke(account, key)).orElseGet(() -> exchange.suspend(account)),
@@ -75,6 +79,9 @@ final class BarOrders {
             if (outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.TOO_OLD)) {
                 first.forgetIfThisOne();
             }
+            if (outcome.isRefused(Refusal.KEY_TAKEN)) {
+                note("A key that a revocation has ended never works again. 'gavel account new-key' makes another.");
+            }
             boolean changed = changed(outcome);
             Reach reach = reach(client, (Outcome.Barred) outcome, replacement, first);
             Barred result = new Barred(
@@ -91,7 +98,7 @@ final class BarOrders {
                         .forEach(one -> out.printf("It did NOT reach %s: the bids of %s count there.%n", one, whose));
                 result.unknown()
                         .forEach(one -> out.printf(
-                                "It may NOT have reached %s. Validators on 4.0.0 cannot say: see 'gavel exchange rows'.%n",
+                                "It may NOT have reached %s. The validators cannot say: see 'gavel exchange rows'.%n",
                                 one));
                 if (result.reached().isEmpty()
                         && result.missed().isEmpty()
@@ -115,20 +122,50 @@ final class BarOrders {
         private Reach reach(
                 Client client, Outcome.Barred outcome, Optional<VerifyingKey> replacement, FirstAttempt first) {
             try {
-                List<AuctionInfo> all = Futures.await(client.reader().auctions());
-                long givenNs = Futures.await(client.reader().clockNs()) - first.ageNs();
-                return Reach.of(outcome, all, givenNs, auction -> {
-                    AuctionKeys keys = Futures.await(client.exchange(key()).keys(auction, account));
-                    return keys.suspended()
-                            || NoKey.is(keys.key())
-                            || replacement.filter(keys.all()::contains).isPresent();
-                });
+                Optional<Long> readmittedNs = replacement.isEmpty() && first.isRepeated()
+                        ? Futures.await(client.exchange(key()).readmittedNs(account))
+                        : Optional.empty();
+                long nowNs = Futures.await(client.reader().clockNs());
+                FirstAttempt.Attempt given = first.within(nowNs - readmittedNs.orElse(0L));
+                long givenNs = nowNs - given.ageNs();
+                Reach reach = reachIn(client, outcome, replacement, givenNs);
+                if (!given.cluster().equals(client.cluster().id())) {
+                    addEarlierClusters(reach, given.cluster(), replacement, givenNs);
+                }
+                return reach;
             } catch (ClusterException e) {
                 throw new Failure(
                         Exit.UNAVAILABLE,
                         "the order has taken effect, but which auctions it reached is not known: %s. %s"
                                 .formatted(e.getMessage(), howToRepeat()));
             }
+        }
+
+        private void addEarlierClusters(Reach reach, Digest first, Optional<VerifyingKey> replacement, long givenNs) {
+            List<Cluster> since = earlierClusters().stream()
+                    .dropWhile(cluster -> !cluster.id().equals(first))
+                    .toList();
+            if (since.isEmpty()) {
+                reach.addUnknownCluster(first);
+            }
+            for (Cluster cluster : since) {
+                try (Network old = new Network(cluster)) {
+                    reach.addAll(reachIn(
+                            old.client(), new Outcome.Barred(true, List.of(), List.of()), replacement, givenNs));
+                } catch (ClusterException | IllegalArgumentException _) {
+                    // It has stopped, or its exchange had another key.
+                    reach.addUnknownCluster(cluster.id());
+                }
+            }
+        }
+
+        private Reach reachIn(Client client, Outcome.Barred outcome, Optional<VerifyingKey> replacement, long givenNs) {
+            return Reach.of(outcome, Futures.await(client.reader().auctions()), givenNs, auction -> {
+                AuctionKeys keys = Futures.await(client.exchange(key()).keys(auction, account));
+                return keys.suspended()
+                        || NoKey.is(keys.key())
+                        || replacement.filter(keys.all()::contains).isPresent();
+            });
         }
     }
 
@@ -157,9 +194,8 @@ final class BarOrders {
 
         @Override
         protected Exit run(Client client) {
-            Exit exit = order(
-                    client,
-                    new Instruction.Suspend(account, false),
+            Exit exit = report(
+                    logged(() -> client.exchange(key()).readmit(account)),
                     account + " may bid in later auctions. It stays barred from those that the suspension reached.",
                     account + " was not suspended.");
             FirstAttempt.forget(attemptFile(this, account, "suspend"), this::note);

@@ -3,6 +3,7 @@ package gavel.cli.exchange;
 import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Futures;
+import gavel.client.UrgentOrder;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
 import gavel.wire.Digest;
@@ -20,24 +21,25 @@ abstract class Cancelling extends UrgentAction {
     }
 
     /** Says whether it changed anything. If the log does not decide, the command ends with how many hold the order. */
-    final boolean cancel(Client client, AuctionInfo auction, String reason) {
-        boolean changed = cancel(client, auction.id(), auction.name(), auction.hasEnded(), reason);
+    final boolean cancel(Client client, AuctionInfo auction, UrgentOrder sent) {
+        boolean changed = cancel(client, auction.name(), auction.hasEnded(), sent);
         cancelled = auction;
         return changed;
     }
 
     /** The same for an auction that too few validators could be asked about. */
     final boolean cancelUnseen(Client client, Digest auction, String reason) {
-        boolean changed = cancel(client, auction, auction.toString(), false, reason);
+        boolean changed =
+                cancel(client, auction.toString(), false, client.exchange(key()).cancel(auction, reason));
         cancelled = Futures.await(client.reader().auction(auction.toString()));
         return changed;
     }
 
-    private boolean cancel(Client client, Digest auction, String name, boolean hasEnded, String reason) {
+    private boolean cancel(Client client, String name, boolean hasEnded, UrgentOrder sent) {
         Cluster cluster = client.cluster();
         return changed(decided(
                 cluster,
-                client.exchange(key()).cancel(auction, reason),
+                sent,
                 holders -> hasEnded
                         ? name + " has ended already, but no quorum answers."
                         : "no quorum has logged the cancellation of %s yet. %s"

@@ -3,10 +3,13 @@ package gavel.cli.exchange;
 import gavel.client.Times;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
+import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -14,30 +17,43 @@ import java.util.function.Consumer;
  * other trace, and its repeat must still say which closes have come since. No trouble with the file may stop the order.
  */
 final class FirstAttempt {
-    record Given(long timeNs) {}
+    /** Every attempt is kept, since a readmission on another machine may end the earlier ones. */
+    record Given(List<Attempt> attempts) {}
 
-    private static final FileFormat<Given> FORMAT = new FileFormat<>("unconfirmed-order", 1, Given.class, false);
+    record Attempt(Digest cluster, long timeNs) {
+        long ageNs() {
+            return Math.max(0, Times.nowNs() - timeNs);
+        }
+    }
+
+    static final FileFormat<Given> FORMAT = new FileFormat<>("unconfirmed-order", 1, Given.class, false);
 
     private final Path file;
     private final Consumer<String> tell;
-    private final long givenNs;
-    private final boolean isThisOne;
+    private final List<Attempt> attempts = new ArrayList<>();
 
-    FirstAttempt(Path file, Consumer<String> tell) {
+    FirstAttempt(Path file, Digest cluster, Consumer<String> tell) {
         this.file = file;
         this.tell = tell;
-        long nowNs = Times.nowNs();
-        this.givenNs = recallOrKeep(nowNs);
-        this.isThisOne = givenNs == nowNs;
+        attempts.add(new Attempt(cluster, Times.nowNs()));
+        recallAndKeep();
     }
 
-    long ageNs() {
-        return Math.max(0, Times.nowNs() - givenNs);
+    boolean isRepeated() {
+        return attempts.size() > 1;
+    }
+
+    /** The first that is younger than this, or else the present one. */
+    Attempt within(long ageNs) {
+        return attempts.stream()
+                .filter(attempt -> attempt.ageNs() < ageNs)
+                .findFirst()
+                .orElseGet(attempts::getLast);
     }
 
     /** A refusal reports nothing of what an earlier attempt has missed. */
     void forgetIfThisOne() {
-        if (isThisOne) {
+        if (!isRepeated()) {
             forget();
         }
     }
@@ -54,16 +70,15 @@ final class FirstAttempt {
         }
     }
 
-    private long recallOrKeep(long nowNs) {
+    private void recallAndKeep() {
         try {
             if (Presence.exists(file)) {
-                return FORMAT.read(file).timeNs();
+                attempts.addAll(0, FORMAT.read(file).attempts());
             }
-            FORMAT.write(file, new Given(nowNs));
+            FORMAT.write(file, new Given(attempts));
         } catch (UncheckedIOException | IllegalArgumentException _) {
             tell.accept(
                     file + " cannot be used, so the exit code covers only the closes that come after this attempt.");
         }
-        return nowNs;
     }
 }

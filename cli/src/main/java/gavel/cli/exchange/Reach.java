@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * Where a suspension or a revocation has voided bids. Its outcome speaks only of the auctions that were unsettled when it was logged.
  *
  * @param missed those in which the bids count, and which were unsettled or had yet to close when it was first given
- * @param unknown those that have closed and settled since, if the validators are on 4.0.0 and so cannot say
+ * @param unknown those that have closed and settled since, if the validators are on 4.0.0 or have retired, and so cannot say
  * @param earlier those of the last close before that, if the bids count there. The order may have been given on another machine first
  */
 record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<Named> earlier) {
@@ -45,6 +45,17 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<
             }
         }
         return reach;
+    }
+
+    void addAll(Reach other) {
+        reached.addAll(other.reached);
+        missed.addAll(other.missed);
+        unknown.addAll(other.unknown);
+        earlier.addAll(other.earlier);
+    }
+
+    void addUnknownCluster(Digest cluster) {
+        unknown.add(new Named(cluster, "the last auctions of an earlier cluster"));
     }
 
     private void addSettled(Named auction, Predicate<Digest> isVoid) {

@@ -19,29 +19,52 @@ class MissedBarAfterHandoverTest {
     };
     private static final String CLUSTER = " --cluster @1/a/cluster.json";
     private static final String EXCHANGE = " --key @exchange.key" + CLUSTER;
+    private static final String HAND_OVER = "exchange hand-over --to @2/a/cluster.json" + EXCHANGE;
     private static final String SUSPEND = "exchange suspend anna --key @exchange.key --cluster @1/b/cluster.json";
 
     @Test
     void aSuspensionThatMissedACloseFails(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
-            String exchange = admin.ok("exchange create-key @exchange.key").strip();
-            MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
-            admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + exchange);
-            MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
-            admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json");
-            admin.start(CONFIGS);
-            Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
-            admin.ok("exchange enrol @anna.csv" + EXCHANGE);
-            admin.ok("exchange hand-over --to @2/a/cluster.json" + EXCHANGE);
-            Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,50\n");
-            Instant close = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
-            admin.ok("exchange list @lots.csv --name monday --close " + close + EXCHANGE);
-            admin.stop(CONFIGS);
-            admin.refused(SUSPEND, Exit.UNAVAILABLE.code(), "held by 0");
-            admin.restartAt(close, CONFIGS);
-            admin.ok("auction results --wait --auction monday" + CLUSTER);
-
+            start(admin, folder);
+            admin.ok(HAND_OVER);
+            missAClose(admin, folder);
             admin.refused(SUSPEND, Exit.FAILED.code(), "It did NOT reach monday");
         }
+    }
+
+    @Test
+    void alsoIfThatCloseCameBeforeTheHandover(@TempDir Path folder) throws Exception {
+        try (Administrator admin = new Administrator(folder)) {
+            start(admin, folder);
+            missAClose(admin, folder);
+            admin.ok(HAND_OVER);
+            Path note = folder.resolve(".gavel-unconfirmed/anna.suspend");
+            byte[] attempt = Files.readAllBytes(note);
+            admin.refused(SUSPEND, Exit.FAILED.code(), "It did NOT reach monday");
+
+            Files.write(note, attempt);
+            admin.refused(SUSPEND.replace("@1", "@2"), Exit.FAILED.code(), "It may NOT have reached the last auctions");
+        }
+    }
+
+    private static void start(Administrator admin, Path folder) throws Exception {
+        String exchange = admin.ok("exchange create-key @exchange.key").strip();
+        MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
+        admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + exchange);
+        MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
+        admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json");
+        admin.start(CONFIGS);
+        Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
+        admin.ok("exchange enrol @anna.csv" + EXCHANGE);
+    }
+
+    private static void missAClose(Administrator admin, Path folder) throws Exception {
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,1,50\n");
+        Instant close = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
+        admin.ok("exchange list @lots.csv --name monday --close " + close + EXCHANGE);
+        admin.stop(CONFIGS);
+        admin.refused(SUSPEND, Exit.UNAVAILABLE.code(), "held by 0");
+        admin.restartAt(close, CONFIGS);
+        admin.ok("auction results --wait --auction monday" + CLUSTER);
     }
 }

@@ -40,6 +40,7 @@ public final class ControlLog {
     private final UrgentOrders urgent;
     private final Pool pool;
     private final Adoption adoption;
+    private final Postponements postponements;
     private final OrderDesk orders;
     private final ReadBarrier reads;
     private final Optional<Agreement> agreement;
@@ -67,7 +68,8 @@ public final class ControlLog {
         this.urgent = new UrgentOrders(self.store(), replica.ledger());
         this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
         this.adoption = new Adoption(self, replica.ledger(), pool::submit);
-        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, entriesTaken);
+        this.postponements = new Postponements(self, replica.ledger(), entriesTaken);
+        this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, postponements, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
                 ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
@@ -82,6 +84,11 @@ public final class ControlLog {
 
     public LogArchive archive() {
         return archive;
+    }
+
+    /** The lots of postponed auctions that have yet to be listed again. No bid may take their room. */
+    public int keptLots() {
+        return postponements.keptLots();
     }
 
     /** Whether the archive has the log up to this auction's end. After a jump to a snapshot, that takes a while. */
@@ -255,6 +262,7 @@ public final class ControlLog {
         if (block.height() == proofs.height()) {
             links.passOn(block, bytes);
         }
+        postponements.onApplied(block);
         orders.onApplied(block.commit());
         moved();
     }
@@ -269,6 +277,7 @@ public final class ControlLog {
         agreement.ifPresent(Agreement::onBlock);
         pool.onBlock();
         urgent.dropSpent();
+        postponements.onBlock();
         orders.onBlock();
         advanceSoon();
         onChange.run();

@@ -2,13 +2,10 @@ package gavel.core.log;
 
 import gavel.core.host.Host;
 import gavel.core.host.Self;
-import gavel.core.host.Table;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
-import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -24,19 +21,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes the exchange's orders from the API, and answers each once the log has decided it. */
 final class OrderDesk {
     private static final int MAX_CHECKING = 32;
     private static final int MAX_CALLERS = 1024;
-
-    /** A postponement keeps its room while bids take this part of the limit. In a full heap that is 15 s of the rush. */
-    private static final int PARTS_BID_MEANWHILE = 16;
-
-    /** By the height of an auction's cancellation, what the entries took here just then. */
-    private static final Table<Integer> TAKEN = new Table<>("taken-at-cancellation", Integer.class);
 
     private record Callers(Order order, List<Consumer<OrderReply>> replies) {}
 
@@ -45,19 +35,25 @@ final class OrderDesk {
     private final LogArchive archive;
     private final Pool pool;
     private final Adoption adoption;
+    private final Postponements postponements;
     private final IntSupplier entriesTaken;
     private final PeerJobs checking;
     private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
 
-    private int endedSeen;
-
-    OrderDesk(Self self, Ledger ledger, LogArchive archive, Pool pool, Adoption adoption, IntSupplier entriesTaken) {
+    OrderDesk(
+            Self self,
+            Ledger ledger,
+            LogArchive archive,
+            Pool pool,
+            Adoption adoption,
+            Postponements postponements,
+            IntSupplier entriesTaken) {
         this.self = self;
         this.ledger = ledger;
         this.archive = archive;
         this.pool = pool;
         this.adoption = adoption;
-        this.endedSeen = ledger.endedCount();
+        this.postponements = postponements;
         this.entriesTaken = entriesTaken;
         this.checking = new PeerJobs(self.host(), Host.Priority.NORMAL, MAX_CHECKING);
     }
@@ -95,13 +91,6 @@ final class OrderDesk {
     }
 
     void onBlock() {
-        for (; endedSeen < ledger.endedCount(); endedSeen++) {
-            Ended ended = ledger.ended(endedSeen);
-            if (ended.cancelled().isPresent()
-                    && TAKEN.get(self.store(), ended.endedAt()).isEmpty()) {
-                TAKEN.put(self.store(), entriesTaken.getAsInt(), ended.endedAt());
-            }
-        }
         List<Callers> decided = waiting.values().stream()
                 .filter(callers -> !ledger.wants(callers.order()))
                 .toList();
@@ -142,50 +131,25 @@ final class OrderDesk {
                 || !ledger.wants(order)
                 || !(ledger.judge(order) instanceof Outcome.Listed)
                 || pool.listings().contains(terms.listing())
-                || postpones(terms.listing())) {
+                || postponements.haveRoomFor(terms.listing())) {
             return Optional.empty();
         }
         int lots = Stream.of(
-                        ledger.unsettled().stream().map(Auction::listing).toList(),
-                        pool.listings(),
-                        List.of(terms.listing()))
-                .flatMap(List::stream)
-                .distinct()
-                .mapToInt(listing -> listing.lots().size())
-                .sum();
+                                ledger.unsettled().stream()
+                                        .map(Auction::listing)
+                                        .toList(),
+                                pool.listings(),
+                                List.of(terms.listing()))
+                        .flatMap(List::stream)
+                        .distinct()
+                        .mapToInt(listing -> listing.lots().size())
+                        .sum()
+                + postponements.keptLotsBeside(terms.listing().name());
         boolean fitsHere = lots <= ShardLimits.lotsThatFit(self.host().heapBytes(), entriesTaken.getAsInt());
         int withoutRoom = self.liveness().peersWithoutRoomFor(lots) + (fitsHere ? 0 : 1);
         return self.cluster().size() - withoutRoom >= self.cluster().quorum()
                 ? Optional.empty()
                 : Optional.of(fitsHere ? Refusal.BUSY : Refusal.NO_ROOM);
-    }
-
-    /**
-     * Whether it takes the place of a cancelled auction, whose room neither bids nor a new listing have taken since. A refusal would leave that
-     * with no successor. A full heap lets it add more lots than an auction can have.
-     */
-    private boolean postpones(Listing listing) {
-        int added = ShardLimits.freeLotsIn(self.host().heapBytes());
-        int bidMeanwhile = ShardLimits.entriesIn(self.host().heapBytes()) / PARTS_BID_MEANWHILE;
-        return cancelledNamesake(listing)
-                .filter(old -> entriesTaken.getAsInt()
-                        <= TAKEN.get(self.store(), old.endedAt()).orElse(0) + bidMeanwhile)
-                .filter(old -> listing.lots().size() <= old.lots() + added)
-                .filter(old -> ledger.unsettled().stream()
-                        .allMatch(other -> other.listedAt() < old.endedAt()
-                                || cancelledNamesake(other.listing())
-                                        .filter(its -> its.listedAt() < old.endedAt())
-                                        .isPresent()))
-                .isPresent();
-    }
-
-    /** The last auction of this name that has ended, if it was cancelled. */
-    private Optional<Ended> cancelledNamesake(Listing listing) {
-        return IntStream.iterate(ledger.endedCount() - 1, at -> at >= 0, at -> at - 1)
-                .mapToObj(ledger::ended)
-                .filter(ended -> ended.name().equals(listing.name()))
-                .findFirst()
-                .filter(ended -> ended.cancelled().isPresent());
     }
 
     /** It waits for the sync, so that whoever is answered also finds the block in the archive. */

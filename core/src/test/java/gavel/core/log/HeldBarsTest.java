@@ -114,6 +114,18 @@ class HeldBarsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the first may have been given because the second one's key was stolen",
+            withExceptions = AssertionError.class)
+    void evenIfItWasLoggedFirstAndTheOtherHasCrossedIt() {
+        for (Order order : List.of(signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN), signed(CLOSE_NS - 3, HEIGHT, REVOKE))) {
+            var _ = order(order);
+        }
+        var _ = order(signed(CLOSE_NS - 1, net.log(1).ledger().height(), REVOKE_AGAIN));
+        assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @Test
     void aWithdrawalOfLotsGoesAheadOfTheCutsToo() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         Instruction withdraw = new Instruction.WithdrawLots(market.id("twin"), List.of(0));

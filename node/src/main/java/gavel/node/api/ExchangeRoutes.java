@@ -79,6 +79,13 @@ final class ExchangeRoutes {
         });
     }
 
+    void readmission(Request request) {
+        String name = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        backend.onCore(
+                request,
+                () -> request.reply(new Replies.Readmission(backend.ledger().readmittedNs(name))));
+    }
+
     void payouts(Request request) {
         int from = request.position("from");
         Optional<String> reference = request.text("reference");

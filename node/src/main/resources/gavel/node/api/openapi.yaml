@@ -554,6 +554,20 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/AuctionKeys"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/readmissions/{account}:
+    get:
+      operationId: readmission
+      summary: The date of an account's last readmission, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - {name: account, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It has no date unless one of the latest 4,096 orders is such a readmission.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Readmission"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/terms:
     get:
       operationId: terms
@@ -1201,6 +1215,7 @@ components:
       properties:
         type: {type: string, enum: [cancel]}
         auction: {$ref: "#/components/schemas/Digest"}
+        newCloseNs: {type: string, pattern: '^-?[0-9]+$'}
         reason: {type: string}
     Instruction.ChangeKey:
       type: object
@@ -1825,6 +1840,11 @@ components:
       properties:
         lot: {type: integer}
         page: {type: integer}
+    Replies.Readmission:
+      type: object
+      required: []
+      properties:
+        issuedNs: {type: string, pattern: '^-?[0-9]+$'}
     Replies.Rules:
       type: object
       required: [edition]

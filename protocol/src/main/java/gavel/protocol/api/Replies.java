@@ -138,6 +138,9 @@ public final class Replies {
     /** The digest of an unsettled auction's listing with its sealed reserves. */
     public record Terms(Digest digest) {}
 
+    /** The date of an account's last readmission, if the ledger remembers one. */
+    public record Readmission(Optional<Long> issuedNs) {}
+
     public record Payouts(List<Payout> payouts, Optional<Integer> next) {
         /** Whole payouts from the one with this number on, until they have as many rows as a page of accounts. */
         public static Payouts page(Ledger ledger, int from, Optional<String> reference) {

@@ -74,6 +74,10 @@ public final class Urls {
         return auction(auction) + "/keys/" + account;
     }
 
+    public static String readmission(String account) {
+        return "/v1/readmissions/" + account;
+    }
+
     public static String entries(Digest auction) {
         return auction(auction) + "/entries";
     }

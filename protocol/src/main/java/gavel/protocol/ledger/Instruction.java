@@ -10,6 +10,7 @@ import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Amounts;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;
@@ -249,10 +250,11 @@ public sealed interface Instruction extends Order.Content {
     /**
      * Ends an auction without a result.
      *
+     * @param newCloseNs for a postponement, until when validators keep the lots' room. It takes {@link Edition#V5} to read
      * @param reason public text, which whoever shows it must escape
      */
     @Tag(7)
-    record Cancel(Digest auction, String reason) implements Instruction {
+    record Cancel(Digest auction, @Added Optional<Long> newCloseNs, String reason) implements Instruction {
         public static final int MAX_REASON_CHARS = 200;
 
         public Cancel {
@@ -261,6 +263,10 @@ public sealed interface Instruction extends Order.Content {
                     || reason.chars().anyMatch(Character::isISOControl)) {
                 throw new IllegalArgumentException("a reason is one line of 1 to " + MAX_REASON_CHARS + " characters");
             }
+        }
+
+        public Cancel(Digest auction, String reason) {
+            this(auction, Optional.empty(), reason);
         }
     }
 

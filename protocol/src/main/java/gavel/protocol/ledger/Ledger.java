@@ -8,6 +8,7 @@ import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.Settlement;
 import gavel.wire.Digest;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -236,6 +237,15 @@ public final class Ledger {
 
     public Optional<OrderMemory.Decided> decided(Order order) {
         return orders.decided(order);
+    }
+
+    /** The date of the account's last readmission, even one that changed nothing, if that order is still remembered. */
+    public Optional<Long> readmittedNs(String account) {
+        return orders.decidedOn(new Instruction.Suspend(account, false).topic()).stream()
+                .filter(order ->
+                        !(order.outcome() instanceof Outcome.Barred || order.outcome() instanceof Outcome.Refused))
+                .max(Comparator.comparingLong(OrderMemory.Decided::height))
+                .map(OrderMemory.Decided::issuedNs);
     }
 
     /** Whether the command belongs in the next block. */

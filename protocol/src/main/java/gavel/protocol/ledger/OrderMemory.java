@@ -87,11 +87,15 @@ public final class OrderMemory {
     }
 
     private List<Decided> decidedSince(Order order) {
-        Digest topic = order.instruction().topic();
+        return decidedOn(order.instruction().topic()).stream()
+                .filter(other -> order.precedes(other.issuedNs(), other.height()))
+                .toList();
+    }
+
+    List<Decided> decidedOn(Digest topic) {
         return topics.values().stream()
                 .filter(known -> known.topic().equals(topic))
                 .map(known -> Objects.requireNonNull(byOrder.get(known.order())))
-                .filter(other -> order.precedes(other.issuedNs(), other.height()))
                 .toList();
     }
 

@@ -85,7 +85,7 @@ final class OrderRules {
             case Instruction.ChangeKey(String account, VerifyingKey key) -> draft.changeKey(account, key);
             case Instruction.ListAuction terms -> list(terms, true);
             case Instruction.ListAuctionV1 old -> list(old.current(), false);
-            case Instruction.Cancel(Digest auction, String reason) -> cancel(auction, reason);
+            case Instruction.Cancel(Digest auction, var _, String reason) -> cancel(auction, reason);
             case Instruction.WithdrawLots(Digest auction, var lots) -> withdraw(auction, lots, order.issuedNs());
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
