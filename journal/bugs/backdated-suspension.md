@@ -24,4 +24,13 @@ A second reader, a model, found that this holds only if the witnesses must be up
 3. From 10 s after the close, a validator prepares a block with such an order only if it has the seven, or is locked on the block.
 
 One holder of 8 could then prove the order's age, and six liars could not. It costs a round trip, and an order that reaches fewer than 7, which is promised nothing today, would always miss.
-It changes the protocol, and has not been built. So this is a known issue, and no limit of every design.
+It changes the protocol, and has not been built.
+
+## Witnesses would not end the late choice
+
+The harm is that the exchange chooses, long after the close, whose bids count. With witnesses it would sign a suspension for each account in time, and show those to its six liars and to one honest validator that is cut off.
+It then has seven signatures on each, and gives a liar only those that it later wants. The honest witness has no proof, so it cannot bring in the rest.
+
+That holds for any design. With 8 holders of which 7 may be down, what one holder has must be enough to force the order in. Run the protocol until the first validator has that much, and cut all links there.
+If that validator is honest, the order counts, and if it stays down, it does not. So if it lies, it can choose between those two runs at any time until the quorum returns.
+Witnesses would make the exchange prepare before the outage is 10 s old, and need a partition that suits it. For that they would cost every order that reaches fewer than 7 validators.

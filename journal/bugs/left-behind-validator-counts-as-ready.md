@@ -6,6 +6,7 @@
 
 **Cause.** 4.0.0 cannot decode the blocks that it lacks, and goes on saying that it is ready. The first trial missed that, because its old process had an empty disk and was still refilling.
 
-**Fix.** Peers no longer count such a process as voting. `/health` gives the ledger's edition, and both commands compare each process's protocol with that. Its own `/health/ready` is 4.0.0's, and cannot be changed.
+**Fix.** Peers no longer count such a process as voting. `/health` gives the ledger's edition, and both commands compare each process's protocol with that.
+Its own `/health/ready` is 4.0.0's, and at first went on saying so. Their heartbeats now tell it that they do not vote, so it reports that it has no quorum.
 
-**Tests.** `LeftBehindTest` and `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.
+**Tests.** `LeftBehindTest`, `OutdatedPeerTest` and `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.

@@ -6,10 +6,11 @@
 
 **Cause.** Only a repeat that reports its outcome deletes the note in `.gavel-unconfirmed`. `readmit` leaves it.
 
-**Fix.** A confirmed `readmit` deletes the note. One on another machine cannot, so the next suspension there still exits with 1, once, though all that it prints is true.
+**Fix.** A confirmed `readmit` deletes the note. One on another machine cannot, so a repeat asks the cluster for the date of the last readmission, and answers only from the first attempt after that.
+The note therefore keeps every attempt, and a readmission is dated by the validators' clocks.
 
 **Rejected.** With no note at all, [a bar that missed a close](record-missed-bar-exits-0.md) would exit with 0 again.
 
-**Still open.** To know of a readmission elsewhere, the command would have to ask the cluster for the date of the account's last one, and drop an older note. No route gives that, short of reading the log's blocks.
+**Cost.** A route, and one more read for a repeat. The ledger remembers only its latest 4,096 orders, and none of its predecessor's. Past that, the old note still gives exit code 1 once.
 
-**Tests.** `BarAfterReadmissionTest`, whose case with another machine is expected to fail.
+**Tests.** `BarAfterReadmissionTest` and `FirstAttemptTest`. The first used to set only the validators' clocks ten minutes ahead, which made the attempt seem to follow the readmission. It now waits for a close.

@@ -20,14 +20,12 @@ To ask how much room there is just then was rejected, since bids can take it bet
 
 **Tests.** `SmallHeapTest.soAreTwoThatWereCancelledTogetherAndEachMayAddAFewLots`, the three cases after it, and `AddedLotsTest`.
 
-**What stays open.** That last `no_room` breaks the promise that `postpone` lists again, and any `no_room` falls short of 8 auctions of 50,000 lots. Once bids have the room, the heap cannot hold both, and taking the listing killed validators.
-So a fix must keep the room from the bids, from the cancellation until the listing. That time has no bound: in an outage the cancellation must hold by itself, and the listing comes only when the command is given again, which may be never.
-Bids and withdrawals in an auction that is open would then be answered `busy` for the sake of one that may not come. A listing can wait and a bid cannot, so the bids get the room.
+**A second fix.** That last `no_room` broke the promise that `postpone` lists again. Once bids have the room, the heap cannot hold both, so it must be kept from them. That seemed to have no end, since the listing may never come.
+A second reader, a model, saw that the new close is one. So `postpone`'s cancellation names it, and validators keep the lots' room from bids and other listings until then, until the name is listed, or until a plain `cancel`.
+Other auctions have no less room than before the cancellation.
 
-One order that both cancels and lists was weighed once [rules could change](../editions.md), and not built. With a quorum it gains only the moment between two orders, which the sixteenth covers unless the command dies.
-Held through an outage, it could be logged after its new close. The ledger has no clock, so that auction would settle with no bids, publish the reserves and end the traders' waiting bids.
+4.0.0 cannot read that order, so an auction with its rules has only the first fix. So does a process that jumped over the cancellation to a snapshot.
 
-**Test, expected to fail.** `SmallHeapTest.aPostponementIsListedHoweverManyBidsComeBetweenItsOrders`.
+One order that both cancels and lists was not built. Held through an outage, it could be logged after its new close, settle with no bids and publish the reserves.
 
-**A second reader,** a model, finds that the time can be bounded. The cancellation could name the new close, after which that listing is of no use, and validators could keep the lots' room until then, or until a plain `cancel`.
-Other auctions' bids would have no less room than before the cancellation. That needs a new form of the order, and has not been built. So a fix exists, and this stays a known issue.
+**Tests.** `SmallHeapTest.aPostponementIsListedHoweverManyBidsComeBetweenItsOrders` and the two after it.
