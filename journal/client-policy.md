@@ -191,7 +191,7 @@ waits a second longer until 30 s before the close, and then ever less, down to n
 | a connection fails, a reply does not verify, or a validator is not ready or has no quorum | goes elsewhere at once, and for 10 s would rather dial than use that validator |
 | a validator does not know the auction | goes elsewhere, and for 2 s does not count that as a refusal: the listing may be on its way |
 | a validator is busy | goes elsewhere at once. When all its connections have been busy, it waits for the hint, twice as long each time up to 1 s, and checks its own signatures and proofs. If they said so promptly, it first dials others, until n - q + 1 have been busy |
-| a bid has waited 430 ms, or six validators have turned it away | takes it for an outage. Each of its bids then asks one validator at a time, and one try in four may be to a new one. The wait between tries is about as long as the outage so far, from 430 ms to 2 s, and shortens as the close nears, so that one try comes about 300 ms before it. Of the bids that validators hold, only the oldest asks, and any that a later one has overtaken. A quick receipt ends this |
+| a bid has waited 430 ms, or six validators have turned it away | takes it for an outage. Each of its bids then asks one validator at a time, and one try in four may be to a new one, or any if all its connections have the bid. The wait between tries is about as long as the outage so far, from 430 ms to 2 s, and shortens as the close nears, so that one try comes about 300 ms before it. Of the bids that validators hold, only the oldest asks, and any that a later one has overtaken. A quick receipt ends this |
 | it sends anything in an outage, or any of its bids gets a receipt | sends the bids that wait too, the oldest first and about 64 to a request. If more than 64 wait, it does so at most every 100 ms |
 | bidding has closed, and a validator holds the bid | asks one more every half second. Each answers once the cut is in the log, with the receipt or `closed` |
 | the close is 3 s past, or 9 s while a validator holds the bid, and too few have answered | gives `Fate.Unknown` |

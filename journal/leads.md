@@ -8,7 +8,6 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 - Eight auctions that all have bids and close together may pass 30 s. With bids in one, a million accounts and 50,000 lots, the last result took 24 s.
 - `Book` holds too much for some single conditional changes that only raw entries can make.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
-- On four cores `RehearsalTest.validatorsThatSitOnBidsAndAForgetfulNatCostNoBid` failed four of five runs, also on 40da7358. It passes on 32.
 - A liar may open a bid that was refused as `wrong_shard`.
 
 **Traders**
@@ -19,10 +18,3 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 - TypeScript's `lines()` reads every swept book. Java skips no history of `replace --file` or of uncommitted books.
 - Numeric references of 16 digits collide in a workbook, and pandas writes the reference `17` as `17.0`.
 - In `place DE 40x80; withdraw DE; narrow; outage set DE 40x80; replace DE @40x80 20x60; again`, other amounts changed a time by a second. That may be the oracle's doing.
-
-**Operators**
-
-- On a nearly full disk a live `archive` moves the auction, and then exits with 1, naming no file.
-- A refusal with exit code 2 that rests on a stale minority shows no doubt.
-- 4.0.0 may be unable to export an auction that was open when the rules changed, and its auditor once called a sound newer export `FAILED`.
-- A process that is left behind on 4.0.0 still says on its own `/health/ready` that it is ready.
