@@ -1,21 +1,26 @@
 package gavel.protocol.bid;
 
+import static gavel.protocol.bid.IntRows.NONE;
+
 import gavel.protocol.Edition;
+import gavel.protocol.bid.Steps.Kind;
 import gavel.wire.Digest;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one key's entries on one lot come to, by the rules for lines, sweeps, conditions and marks in docs/results.md. The tally
- * and the trader both ask it. The work is linear in the entries.
+ * and the trader both ask it. The work is linear in the entries. One key can send millions, so none has an object here: an
+ * entry goes by its place in the order, and a line or a mark by the first entry that has it.
  *
  * @param <E> whatever the caller knows an entry by
  */
@@ -54,108 +59,105 @@ public final class LotHistory<E> {
 
     /** What became of an entry. */
     public static final class Fate<E> {
-        private final Said<E> said;
-        private long mark;
-        private boolean hasLapsed;
-        private boolean isOnItsLine;
-        private boolean stands;
-        private @Nullable E replaces;
-        private @Nullable E endedBy;
+        private final LotHistory<E> history;
+        private final int at;
 
-        private Fate(Said<E> said) {
-            this.said = said;
-            this.mark = said.mark;
+        private Fate(LotHistory<E> history, int at) {
+            this.history = history;
+            this.at = at;
         }
 
         public E entry() {
-            return said.entry;
+            return history.upwards.apply(at).entry;
         }
 
         /** Its own, or the one that it took from the bid below it. */
         public long mark() {
-            return mark;
+            return named(MARK).map(Said::mark).orElse(Entries.NO_MARK);
         }
 
         public boolean hasLapsed() {
-            return hasLapsed;
+            return history.lapsed.get(at);
         }
 
         /** False if it has lapsed, or is a withdrawal by mark that found another bid there. */
         public boolean isOnItsLine() {
-            return isOnItsLine;
+            return history.onTheirLines.get(at);
         }
 
         public boolean stands() {
-            return stands;
+            return !hasLapsed() && !history.ended.get(at);
         }
 
         /** The entry below it on its line, unless something from elsewhere had ended that. */
         public Optional<E> replaces() {
-            return Optional.ofNullable(replaces);
+            return named(REPLACES).map(Said::entry);
         }
 
         /** The entry for another line that ended this bid by its mark. */
         public Optional<E> endedBy() {
-            return Optional.ofNullable(endedBy);
-        }
-    }
-
-    /** One thing that happened to a line: an entry of its own, which has a fate, or an end that came from elsewhere. */
-    private static final class Step<E> {
-        final Said<E> cause;
-        final @Nullable Fate<E> fate;
-        final @Nullable Step<E> below;
-        final boolean isSweep;
-
-        /** The line's last entry, from this step down. */
-        final @Nullable Fate<E> lastEntry;
-
-        /** The nearest step below that is no price of the same bid. */
-        final @Nullable Step<E> belowItsBid;
-
-        /** The nearest step, from this one down, that is unconditional and more than a new price. */
-        final @Nullable Step<E> lastBreak;
-
-        Step(Said<E> cause, @Nullable Fate<E> fate, @Nullable Step<E> below, boolean isSweep) {
-            this.cause = cause;
-            this.fate = fate;
-            this.below = below;
-            this.isSweep = isSweep;
-            this.lastEntry = fate != null || below == null ? fate : below.lastEntry;
-            boolean reprices = fate != null && !cause.isWithdrawal && below != null && below.isBidWith(fate.mark);
-            this.belowItsBid = below != null && reprices ? below.belowItsBid : below;
-            this.lastBreak = reprices || cause.scope instanceof Scope.Conditional ? lastBreak(below) : this;
+            return named(ENDED_BY).map(Said::entry);
         }
 
-        boolean isBid() {
-            return fate != null && !cause.isWithdrawal;
-        }
-
-        boolean isBidWith(long mark) {
-            return fate != null && !cause.isWithdrawal && fate.mark == mark;
-        }
-
-        static <E> @Nullable Step<E> lastBreak(@Nullable Step<E> from) {
-            return from == null ? null : from.lastBreak;
+        private Optional<Said<E>> named(int column) {
+            int other = history.rows.get(at, column);
+            return other == NONE ? Optional.empty() : Optional.of(history.upwards.apply(other));
         }
     }
 
     private static final Precedence END = new Precedence(Long.MAX_VALUE, false, Digest.ZERO);
 
+    // An entry's columns.
+    private static final int LINE = 0;
+    private static final int MARK = 1;
+    private static final int REPLACES = 2;
+    private static final int ENDED_BY = 3;
+    private static final int NEXT_BID = 4;
+
+    // A line's: its last step, and the last entry that was put on it.
+    private static final int TOP = 5;
+    private static final int LAST_ON_LINE = 6;
+
+    // A mark's: its last entry, and the ends of a queue of its bids. Those that have ended otherwise leave when they
+    // are met.
+    private static final int LAST_WITH_MARK = 7;
+    private static final int OLDEST_BID = 8;
+    private static final int NEWEST_BID = 9;
+
+    private final IntFunction<Said<E>> upwards;
     private final Sweeps<E> sweeps;
     private final boolean hasMarks;
     private final BiPredicate<E, E> binds;
-    private final Map<Line, Step<E>> tops = new HashMap<>();
+    private final IntRows rows;
+    private final Steps steps;
+    private final BitSet lapsed = new BitSet();
+    private final BitSet onTheirLines = new BitSet();
+    private final BitSet ended = new BitSet();
 
-    /** Oldest first. Those that have ended otherwise than by their mark are dropped only when they are met. */
-    private final Map<Long, Deque<Fate<E>>> bidsByMark = new HashMap<>();
+    /** That of the entry which is being taken. Places tell how others compare with it, so they need not be read again. */
+    private @Nullable Precedence now;
 
-    private final Map<Long, Said<E>> lastByMark = new HashMap<>();
+    private int firstOfNow;
 
-    private LotHistory(Sweeps<E> sweeps, boolean hasMarks, BiPredicate<E, E> binds) {
+    // The last sweep before now has the date sweptAt. These are the first entries that are not below it, and that are
+    // above it.
+    private @Nullable Precedence sweptAt;
+    private int firstUnswept;
+    private int firstAfterSweep;
+
+    private LotHistory(
+            int count,
+            IntFunction<Said<E>> upwards,
+            Sweeps<E> sweeps,
+            boolean hasMarks,
+            BiPredicate<E, E> binds,
+            PagedRows.Overflow overflow) {
+        this.upwards = upwards;
         this.sweeps = sweeps;
         this.hasMarks = hasMarks;
         this.binds = binds;
+        this.rows = new IntRows(count, NEWEST_BID + 1, overflow);
+        this.steps = new Steps(count, overflow);
     }
 
     /**
@@ -168,15 +170,37 @@ public final class LotHistory<E> {
      */
     public static <E> List<Fate<E>> judge(
             List<Said<E>> upwards, Sweeps<E> sweeps, boolean hasMarks, BiPredicate<E, E> binds) {
-        LotHistory<E> history = new LotHistory<>(sweeps, hasMarks, binds);
+        return judge(upwards.size(), upwards::get, sweeps, hasMarks, binds, 0, PagedRows.Overflow.NONE)
+                .toList();
+    }
+
+    /**
+     * The same for entries that are kept elsewhere, and asked for as often as they are needed.
+     *
+     * @param salt secret from their sender
+     */
+    public static <E> Stream<Fate<E>> judge(
+            int count,
+            IntFunction<Said<E>> upwards,
+            Sweeps<E> sweeps,
+            boolean hasMarks,
+            BiPredicate<E, E> binds,
+            long salt,
+            PagedRows.Overflow overflow) {
+        LotHistory<E> history = new LotHistory<>(count, upwards, sweeps, hasMarks, binds, overflow);
+        Firsts lines = new Firsts(count, at -> lineOf(upwards.apply(at)), salt, overflow);
+        Firsts marks = new Firsts(count, at -> markOf(upwards.apply(at)), salt, overflow);
         Said<E> lastSweep = sweeps.lastBefore(END);
-        List<Fate<E>> fates = new ArrayList<>(upwards.size());
-        for (Said<E> said : upwards) {
-            Fate<E> fate = history.take(said);
-            fate.stands = !fate.hasLapsed && (lastSweep == null || !sweeps(lastSweep.date, said.date));
-            fates.add(fate);
+        for (int at = 0; at < count; at++) {
+            Said<E> said = upwards.apply(at);
+            history.rows.set(at, LINE, lines.of(at, lineOf(said)));
+            history.rows.set(at, MARK, said.mark == Entries.NO_MARK ? NONE : marks.of(at, markOf(said)));
+            history.take(at, said);
+            if (lastSweep != null && sweeps(lastSweep.date, said.date)) {
+                history.ended.set(at);
+            }
         }
-        return fates;
+        return IntStream.range(0, count).mapToObj(at -> new Fate<>(history, at));
     }
 
     /** Whether a mark names a bid in an auction with these rules. Before, it only told a conditional change from another bid's. */
@@ -189,93 +213,127 @@ public final class LotHistory<E> {
         return entry.revision() > 0 && sweep.overrides(entry);
     }
 
-    private Fate<E> take(Said<E> said) {
-        Fate<E> fate = new Fate<>(said);
-        Step<E> top = top(said.line, said.date);
-        boolean isByMark = hasMarks && Scope.isByMark(said.scope, said.isWithdrawal, said.mark);
-        boolean meetsAnotherBid = top != null && top.isBid() && !top.isBidWith(said.mark);
-        fate.hasLapsed = !isByMark && lapses(said, top);
-        if (fate.hasLapsed) {
-            return fate;
-        }
-        if (!(isByMark && meetsAnotherBid)) {
-            putOnItsLine(fate, top);
-        }
-        if (hasMarks && fate.mark != Entries.NO_MARK && said.date.revision() > 0) {
-            // A book's sweep does that work, and leaves its other rows their ranks.
-            if (said.mark != Entries.NO_MARK && !said.isInABook) {
-                endEarlierBids(said);
-            }
-            lastByMark.put(fate.mark, said);
-            if (!said.isWithdrawal) {
-                bidsWith(fate.mark).add(fate);
-            }
-        }
-        return fate;
+    private static Digest lineOf(Said<?> said) {
+        return said.line.of(0, 0);
     }
 
-    private void putOnItsLine(Fate<E> fate, @Nullable Step<E> top) {
-        Said<E> said = fate.said;
-        fate.isOnItsLine = true;
-        if (top != null && top.lastEntry != null) {
-            top.lastEntry.stands = false;
+    private static Digest markOf(Said<?> said) {
+        return new Digest(said.mark, 0, 0, 0);
+    }
+
+    private void take(int at, Said<E> said) {
+        advanceTo(at, said.date);
+        int top = top(line(at), at);
+        boolean isByMark = hasMarks && Scope.isByMark(said.scope, said.isWithdrawal, said.mark);
+        boolean meetsAnotherBid = steps.is(top, Kind.BID) && !isBidWith(top, mark(at));
+        if (!isByMark && lapses(said, mark(at), top)) {
+            lapsed.set(at);
+            return;
         }
-        if (top != null && top.fate != null) {
-            fate.replaces = top.cause.entry;
+        if (!(isByMark && meetsAnotherBid)) {
+            putOnItsLine(at, said, top);
+        }
+        if (hasMarks && mark(at) != NONE && said.date.revision() > 0) {
+            // A book's sweep does that work, and leaves its other rows their ranks.
+            if (said.mark != Entries.NO_MARK && !said.isInABook) {
+                endEarlierBids(at, said);
+            }
+            rows.set(mark(at), LAST_WITH_MARK, at);
+            if (!said.isWithdrawal) {
+                queueWithItsMark(at);
+            }
+        }
+    }
+
+    private void advanceTo(int at, Precedence date) {
+        if (date.equals(now)) {
+            return;
+        }
+        now = date;
+        Said<E> sweep = sweeps.lastBefore(date);
+        if (sweep != null && !sweep.date.equals(sweptAt)) {
+            sweptAt = sweep.date;
+            firstUnswept = sweep.date.equals(upwards.apply(firstOfNow).date) ? firstOfNow : at;
+            firstAfterSweep = at;
+        }
+        firstOfNow = at;
+    }
+
+    private void putOnItsLine(int at, Said<E> said, int top) {
+        onTheirLines.set(at);
+        if (rows.get(line(at), LAST_ON_LINE) != NONE) {
+            ended.set(rows.get(line(at), LAST_ON_LINE));
+        }
+        rows.set(line(at), LAST_ON_LINE, at);
+        if (steps.is(top, Kind.BID) || steps.is(top, Kind.WITHDRAWAL)) {
+            rows.set(at, REPLACES, steps.entry(top));
         }
         boolean isBare = said.mark == Entries.NO_MARK && said.scope.equals(Scope.LINE) && !said.isInABook;
         if (hasMarks && isBare && !said.isWithdrawal) {
-            Step<E> below = top;
-            while (below != null && !binds.test(said.entry, below.cause.entry)) {
-                below = below.below;
+            int below = top;
+            while (below != NONE && !binds.test(said.entry, cause(below).entry)) {
+                below = steps.below(below);
             }
-            fate.mark = below != null && below.fate != null && below.isBid() ? below.fate.mark : Entries.NO_MARK;
+            rows.set(at, MARK, steps.is(below, Kind.BID) ? mark(steps.entry(below)) : NONE);
         }
-        tops.put(said.line, new Step<>(said, fate, top, false));
+        Kind kind = said.isWithdrawal ? Kind.WITHDRAWAL : Kind.BID;
+        rows.set(line(at), TOP, steps.add(kind, at, top, kind == Kind.BID && isBidWith(top, mark(at)), said.scope));
     }
 
-    private void endEarlierBids(Said<E> said) {
-        Deque<Fate<E>> bids = bidsWith(said.mark);
-        while (!bids.isEmpty() && said.date.overrides(bids.element().said.date)) {
-            Fate<E> bid = bids.remove();
-            if (standsAt(bid, said.date)) {
-                bid.stands = false;
-                bid.endedBy = said.entry;
-                tops.compute(bid.said.line, (_, top) -> new Step<>(said, null, top, false));
-            }
+    private void queueWithItsMark(int bid) {
+        int mark = mark(bid);
+        if (rows.get(mark, OLDEST_BID) == NONE) {
+            rows.set(mark, OLDEST_BID, bid);
+        } else {
+            rows.set(rows.get(mark, NEWEST_BID), NEXT_BID, bid);
         }
+        rows.set(mark, NEWEST_BID, bid);
     }
 
-    private boolean lapses(Said<E> said, @Nullable Step<E> top) {
+    private void endEarlierBids(int at, Said<E> said) {
+        int bid = rows.get(mark(at), OLDEST_BID);
+        for (; bid != NONE && bid < firstOfNow; bid = rows.get(bid, NEXT_BID)) {
+            int top = top(line(bid), at);
+            if (steps.is(top, Kind.BID) && steps.entry(top) == bid) {
+                ended.set(bid);
+                rows.set(bid, ENDED_BY, at);
+                rows.set(line(bid), TOP, steps.add(Kind.ENDING, at, top, false, said.scope));
+            }
+        }
+        rows.set(mark(at), OLDEST_BID, bid);
+    }
+
+    private boolean lapses(Said<E> said, int mark, int top) {
         if (!(said.scope instanceof Scope.Conditional(long seen, boolean isSuccessor))) {
             return false;
         }
-        if (hasMarks && said.mark != Entries.NO_MARK && !isSuccessor) {
-            Said<E> last = lastByMark.get(said.mark);
-            if (top != null && top.isBidWith(said.mark)) {
+        if (hasMarks && mark != NONE && !isSuccessor) {
+            int last = rows.get(mark, LAST_WITH_MARK);
+            if (isBidWith(top, mark)) {
                 return false;
-            } else if (last != null && last.date.revision() > seen && binds.test(said.entry, last.entry)) {
+            } else if (last != NONE
+                    && upwards.apply(last).date.revision() > seen
+                    && binds.test(said.entry, upwards.apply(last).entry)) {
                 return true;
             }
         }
-        Step<E> step = top;
-        while (step != null) {
-            step = isSuccessor ? step.lastBreak : step.isBidWith(said.mark) ? step.belowItsBid : step;
-            if (step == null || step.cause.date.revision() <= seen) {
+        int step = top;
+        while (step != NONE) {
+            step = isSuccessor ? steps.lastBreak(step) : isBidWith(step, mark) ? steps.belowItsBid(step) : step;
+            if (step == NONE || cause(step).date.revision() <= seen) {
                 return false;
             } else if (isBoundBy(said, seen, step)) {
                 return true;
             }
-            step = step.below;
+            step = steps.below(step);
         }
         return false;
     }
 
-    /** A sweep's step stands for all the sweeps since the step below it. */
-    private boolean isBoundBy(Said<E> change, long seen, Step<E> step) {
-        Said<E> cause = step.cause;
+    private boolean isBoundBy(Said<E> change, long seen, int step) {
+        Said<E> cause = cause(step);
         while (!binds.test(change.entry, cause.entry)) {
-            cause = step.isSweep ? sweepBetween(step.below, cause.date) : null;
+            cause = steps.is(step, Kind.SWEEP) ? sweepBetween(steps.below(step), cause.date) : null;
             if (cause == null || cause.date.revision() <= seen) {
                 return false;
             }
@@ -283,28 +341,36 @@ public final class LotHistory<E> {
         return true;
     }
 
-    private boolean standsAt(Fate<E> bid, Precedence date) {
-        Step<E> top = top(bid.said.line, date);
-        return top != null && bid.equals(top.fate);
-    }
-
-    /** The line's last step, once the sweeps before this date have reached it. */
-    private @Nullable Step<E> top(Line line, Precedence date) {
-        Step<E> top = tops.get(line);
-        Said<E> sweep = sweepBetween(top, date);
-        if (sweep != null) {
-            top = new Step<>(sweep, null, top, true);
-            tops.put(line, top);
+    /** The line's last step, once the sweeps before this entry have reached it. */
+    private int top(int line, int at) {
+        int top = rows.get(line, TOP);
+        if (sweptAt != null
+                && (top == NONE || steps.entry(top) < (steps.is(top, Kind.SWEEP) ? firstAfterSweep : firstUnswept))) {
+            top = steps.add(Kind.SWEEP, at, top, false, Scope.SWEEP);
+            rows.set(line, TOP, top);
         }
         return top;
     }
 
-    private @Nullable Said<E> sweepBetween(@Nullable Step<E> step, Precedence date) {
+    private @Nullable Said<E> sweepBetween(int step, Precedence date) {
         Said<E> sweep = sweeps.lastBefore(date);
-        return sweep != null && (step == null || sweep.date.overrides(step.cause.date)) ? sweep : null;
+        return sweep != null && (step == NONE || sweep.date.overrides(cause(step).date)) ? sweep : null;
     }
 
-    private Deque<Fate<E>> bidsWith(long mark) {
-        return bidsByMark.computeIfAbsent(mark, _ -> new ArrayDeque<>(1));
+    private Said<E> cause(int step) {
+        Said<E> said = upwards.apply(steps.entry(step));
+        return steps.is(step, Kind.SWEEP) ? Objects.requireNonNull(sweeps.lastBefore(said.date)) : said;
+    }
+
+    private boolean isBidWith(int step, int mark) {
+        return steps.is(step, Kind.BID) && mark(steps.entry(step)) == mark;
+    }
+
+    private int line(int entry) {
+        return rows.get(entry, LINE);
+    }
+
+    private int mark(int entry) {
+        return rows.get(entry, MARK);
     }
 }

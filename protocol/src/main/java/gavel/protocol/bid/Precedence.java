@@ -7,6 +7,8 @@ import gavel.wire.Digest;
  * lowest slot. It depends on the entry's own bytes alone, so delaying an entry cannot change what stands.
  */
 public record Precedence(long revision, long tag, boolean withdrawal, Digest slot) implements Comparable<Precedence> {
+    public static final int DIGITS = 5;
+
     /** Of an entry in no set. */
     public Precedence(long revision, boolean withdrawal, Digest slot) {
         this(revision, Entries.NO_TAG, withdrawal, slot);
@@ -19,6 +21,17 @@ public record Precedence(long revision, long tag, boolean withdrawal, Digest slo
     /** What all entries of a set have in common. A {@link Scope#SWEEP sweep} ends the bids with a lower date. */
     public Precedence date() {
         return new Precedence(revision, tag, false, Digest.ZERO);
+    }
+
+    /** One of its first {@link #DIGITS} digits. Where those of two entries differ, the first difference gives their order. */
+    public int digit(int place) {
+        return switch (place) {
+            case 0 -> (int) (revision >> Integer.SIZE);
+            case 1 -> (int) revision ^ Integer.MIN_VALUE;
+            case 2 -> (int) (tag >> Integer.SIZE) ^ Integer.MAX_VALUE;
+            case 3 -> (int) tag ^ Integer.MAX_VALUE;
+            default -> (withdrawal ? Integer.MAX_VALUE : -1) - (int) (slot.w0() >>> (Integer.SIZE + 1));
+        };
     }
 
     @Override

@@ -76,11 +76,19 @@ final class Lines implements LineRules.Table {
         buried.stream().map(this::lastOnLineOf).forEach(disordered::set);
         disordered.stream().forEach(last -> {
             int[] downwards = downFrom(last).filter(slot -> !absent.get(slot)).toArray();
-            IntSort.sort(downwards, 0, downwards.length, this::overrides);
+            sortDownwards(downwards);
             for (int i = 0; i < downwards.length; i++) {
                 place(downwards[i], i + 1 < downwards.length ? downwards[i + 1] : LineRules.NONE, i == 0);
             }
         });
+    }
+
+    void sortDownwards(int[] slots) {
+        IntSort.sort(
+                slots,
+                Precedence.DIGITS,
+                (slot, place) -> ~register.precedence(slot).digit(place),
+                this::overrides);
     }
 
     IntStream downFrom(int top) {
@@ -148,7 +156,7 @@ final class Lines implements LineRules.Table {
                 && register.line(filed).equals(line);
     }
 
-    boolean overrides(int slot, int other) {
+    private boolean overrides(int slot, int other) {
         return register.precedence(slot).overrides(register.precedence(other));
     }
 }

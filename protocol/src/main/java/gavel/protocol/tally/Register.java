@@ -140,8 +140,12 @@ public final class Register {
 
     /** Every slot, lot by lot. */
     public IntStream slots() {
-        return IntStream.range(0, lots())
-                .flatMap(lot -> IntStream.range(0, rows[lot]).map(row -> numberOf(lot, row)));
+        return IntStream.range(0, lots()).flatMap(this::slots);
+    }
+
+    /** In the order of their filing. The lot after the last has the commits. */
+    IntStream slots(int lot) {
+        return IntStream.range(0, rows[lot]).map(row -> numberOf(lot, row));
     }
 
     /** In the order of their filing. */

@@ -12,17 +12,13 @@ import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.OptionalInt;
-import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Applies {@link LotHistory} to the {@link Lines}. It visits only the keys that sent a sweep or a conditional change, or have one
@@ -30,6 +26,7 @@ import java.util.function.IntPredicate;
  */
 final class Scopes {
     private final Register register;
+    private final PagedRows.Overflow overflow;
     private final BitSet keys = new BitSet();
     private final BitSet sweeps = new BitSet();
     private final BitSet conditional = new BitSet();
@@ -44,6 +41,7 @@ final class Scopes {
 
     Scopes(Register register, PagedRows.Overflow overflow) {
         this.register = register;
+        this.overflow = overflow;
         this.seen = new PagedRows(1, overflow);
         this.marks = new Cells(overflow);
     }
@@ -81,48 +79,53 @@ final class Scopes {
         if (hasMarks) {
             keys.or(keysWithSharedMarks);
         }
-        Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach = sweepsByReach();
-        int[] tops = keys.isEmpty()
-                ? new int[0]
-                : register.slots()
-                        .filter(slot -> !register.lines().isOverridden(slot)
-                                && keys.get(register.key(slot))
-                                && isOnALine.test(slot))
-                        .toArray();
-        Map<Long, List<Integer>> together = new HashMap<>();
-        for (int top : tops) {
-            if (hasMarks && keysWithSharedMarks.get(register.key(top))) {
-                together.computeIfAbsent(reach(top, register.lot(top)), _ -> new ArrayList<>())
-                        .add(top);
-            } else {
-                int[] downwards = register.lines().downFrom(top).toArray();
-                judge(downwards, byReach, hasMarks, Arrays.stream(downwards).anyMatch(conditional::get));
-            }
+        if (keys.isEmpty()) {
+            return;
         }
-        for (List<Integer> ofLot : together.values()) {
-            int[] downwards =
-                    ofLot.stream().flatMapToInt(register.lines()::downFrom).toArray();
-            IntSort.sort(downwards, 0, downwards.length, register.lines()::overrides);
-            judge(downwards, byReach, hasMarks, true);
-        }
-    }
-
-    private Map<Long, NavigableMap<Precedence, Said<Integer>>> sweepsByReach() {
-        Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach = new HashMap<>();
-        sweeps.stream().forEach(sweep -> {
-            boolean isCommit = register.lot(sweep) == register.lots();
-            (isCommit ? register.sets().firstMember(sweep) : OptionalInt.of(sweep)).ifPresent(slot -> {
-                Precedence date = register.sets().date(slot);
-                byReach.computeIfAbsent(reach(slot, register.lot(sweep)), _ -> new TreeMap<>())
-                        .put(date, new Said<>(sweep, Line.FIRST, date, true, Entries.NO_MARK, Scope.SWEEP, false));
+        SortedSweeps none = new SortedSweeps(register, new int[0]);
+        Map<Integer, SortedSweeps> booksByKey = sweepsByKey(register.slots(register.lots())
+                .filter(sweeps::get)
+                .flatMap(commit -> register.sets().firstMember(commit).stream()));
+        Lines lines = register.lines();
+        for (int lot = 0; lot < register.lots(); lot++) {
+            Map<Integer, SortedSweeps> ofLot = sweepsByKey(register.slots(lot).filter(sweeps::get));
+            IntStream allTops = register.slots(lot)
+                    .filter(slot -> !lines.isOverridden(slot) && keys.get(register.key(slot)) && isOnALine.test(slot));
+            byKey(allTops).forEach((key, tops) -> {
+                SortedSweeps books = booksByKey.getOrDefault(key, none);
+                Sweeps<Integer> swept = books.and(ofLot.getOrDefault(key, none));
+                if (hasMarks && keysWithSharedMarks.get(key)) {
+                    int[] downwards = tops.build().flatMap(lines::downFrom).toArray();
+                    lines.sortDownwards(downwards);
+                    judge(downwards, books, swept, hasMarks, true);
+                } else {
+                    tops.build().forEach(top -> {
+                        int[] downwards = lines.downFrom(top).toArray();
+                        judge(
+                                downwards,
+                                books,
+                                swept,
+                                hasMarks,
+                                Arrays.stream(downwards).anyMatch(conditional::get));
+                    });
+                }
             });
-        });
-        return byReach;
+        }
     }
 
-    /** Names the slot's key and a lot. Commits have the one after the last. */
-    private long reach(int slot, int lot) {
-        return (long) register.key(slot) * (register.lots() + 1) + lot;
+    private Map<Integer, IntStream.Builder> byKey(IntStream slots) {
+        Map<Integer, IntStream.Builder> byKey = new HashMap<>();
+        slots.forEach(slot -> byKey.computeIfAbsent(register.key(slot), _ -> IntStream.builder())
+                .add(slot));
+        return byKey;
+    }
+
+    private Map<Integer, SortedSweeps> sweepsByKey(IntStream slots) {
+        Map<Integer, SortedSweeps> sorted = new HashMap<>();
+        byKey(slots)
+                .forEach((key, own) ->
+                        sorted.put(key, new SortedSweeps(register, own.build().toArray())));
+        return sorted;
     }
 
     private Digest markOf(int slot) {
@@ -131,30 +134,22 @@ final class Scopes {
 
     /** @param needsMarks false for one line with no condition. The slots' rows, which are far from the cache, are then left unread */
     private void judge(
-            int[] downwards,
-            Map<Long, NavigableMap<Precedence, Said<Integer>>> byReach,
-            boolean hasMarks,
-            boolean needsMarks) {
-        int top = downwards[0];
-        NavigableMap<Precedence, Said<Integer>> books =
-                byReach.getOrDefault(reach(top, register.lots()), Collections.emptyNavigableMap());
-        Sweeps<Integer> swept = Sweeps.of(books)
-                .and(Sweeps.of(byReach.getOrDefault(reach(top, register.lot(top)), Collections.emptyNavigableMap())));
-        List<Said<Integer>> said = new ArrayList<>(downwards.length);
-        for (int slot : downwards) {
+            int[] downwards, SortedSweeps books, Sweeps<Integer> swept, boolean hasMarks, boolean needsMarks) {
+        IntFunction<Said<Integer>> upwards = at -> {
+            int slot = downwards[downwards.length - 1 - at];
             Precedence date = register.sets().date(slot);
-            said.add(new Said<>(
+            return new Said<>(
                     slot,
                     needsMarks ? register.line(slot) : Line.FIRST,
                     date,
                     register.isWithdrawal(slot),
                     needsMarks ? register.mark(slot) : Entries.NO_MARK,
                     scope(slot),
-                    needsMarks && books.containsKey(date)));
-        }
-        for (LotHistory.Fate<Integer> fate : LotHistory.judge(said.reversed(), swept, hasMarks, (_, _) -> true)) {
-            register.lines().place(fate.entry(), fate.replaces().orElse(LineRules.NONE), fate.stands());
-        }
+                    needsMarks && books.has(date));
+        };
+        LotHistory.judge(downwards.length, upwards, swept, hasMarks, (_, _) -> true, register.salt(), overflow)
+                .forEach(fate ->
+                        register.lines().place(fate.entry(), fate.replaces().orElse(LineRules.NONE), fate.stands()));
     }
 
     private Scope scope(int slot) {

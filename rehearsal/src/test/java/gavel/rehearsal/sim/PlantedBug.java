@@ -473,10 +473,10 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
             bug("a sweep that leaves a bid standing", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.bid.LotHistory", "!sweeps(lastSweep.date, said.date)", "true"),
+                    .in("protocol.bid.LotHistory", "sweeps(lastSweep.date, said.date)", "false"),
             bug("a mark that ends no bid on another line", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.bid.LotHistory", "endEarlierBids(said);", ""),
+                    .in("protocol.bid.LotHistory", "endEarlierBids(at, said);", ""),
             bug("half a set that counts", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(members(set).toArray())"),
