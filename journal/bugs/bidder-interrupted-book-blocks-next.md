@@ -17,3 +17,6 @@ The trader's machine keeps back enough for the largest book whose commit may sti
 **Cost.** A program that sends its own sets, and checks no funds, is stopped by validators in fewer cases. The tally judges it as before.
 
 **Tests.** `StoppedBooksTest.aBookThatFitsIsSetHoweverMuchOfTheOneBeforeItArrived`, and `BookTest`.
+
+**The script** lists the bids after the interruption, and required exit code 0 of that. The list now exits with 3, since the stopped book may yet count. The copy accepts 0 or 3 there, and still requires 0 bids.
+So adapted, it exits with 1 on 4.0.0 and with 0 on 3b12999e, and its control with 0 on both. Each ran once.

@@ -8,7 +8,8 @@
 
 **Fix.** The date is now an upper bound, so a held earlier word always loses. A word that the read shows between the two bounds may be earlier or later, and [nothing can tell which](../order-of-instructions.md#commands-that-overlap). The command then sends nothing and says so. Given again, it goes through.
 
-**The script** expects 50 to stand without a second try. That would take a guess, which is wrong when it is the questions that were slow. Its copy that gives the change again after this refusal passes.
+**The script** expects 50 to stand without a second try. That would take a guess, which is wrong when it is the questions that were slow.
+The copy gives the same command once more, over the same slow line, if it exits with 2 and says "nothing was sent" and "give it again". So adapted, it exits with 1 on 4.0.0 and with 0 on 3b12999e, and its control with 0 on both. Each ran once.
 
 **Cost.** That refusal.
 

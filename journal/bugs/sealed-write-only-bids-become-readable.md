@@ -12,4 +12,5 @@
 
 **Test.** `BlindToAmountsTest.aWriteOnlyBidStaysSoWhenAnOrdinaryProcessPlacesItAgain` and `aWriteOnlyChangeStaysSoWhenAnOrdinaryProcessDatesIt`.
 
-**The script.** It passes only as adapted: a read without a quorum now throws, so its program has to accept the doubt with `despite`.
+**The script.** Its program looks up the auction in an outage, which now throws. The copy replaces `reader().auction` by `reader().despite(new Doubt()).auction` if the library has `Doubt`.
+So adapted, it exits with 1 on 4.0.0 and with 0 on 3b12999e, and its control with 0 on both. Each ran once.
