@@ -10,9 +10,13 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** One row of a {@link Sheet}. A method that cannot read its cell throws an error that names the column. */
 public final class Row {
+    private static final Pattern OVER_15_DIGITS = Pattern.compile("-?\\d{16,}|.*E\\+.*");
+    private static final Pattern SCIENTIFIC = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d\\d");
+
     private final Grid.Line line;
     private final Map<String, Integer> columns;
     private final Map<String, String> headedUnits;
@@ -60,7 +64,7 @@ public final class Row {
 
     /** Text that only its writer reads, so an error or a formula does as well as any other. */
     public <T> Optional<T> note(String column, Function<String, T> parse) {
-        return parsed(column, cell -> parse.apply(shown(cell)));
+        return parsed(column, cell -> parse.apply(unshortened(cell)));
     }
 
     public Money money(String column, PriceUnit unit) {
@@ -110,7 +114,8 @@ public final class Row {
 
     /** Empty if the cell is, or there is no such column. */
     public <T> Optional<T> text(String column, Function<String, T> parse) {
-        return read(column, cell -> parse.apply(shown(cell)));
+        return read(
+                column, cell -> parse.apply(cell.kind() == Grid.Cell.Kind.NUMBER ? unshortened(cell) : shown(cell)));
     }
 
     public static IllegalArgumentException empty(String column) {
@@ -160,6 +165,17 @@ public final class Row {
             case DATE -> cell.format().day(cell.text());
             default -> Texts.restore(cell.text());
         };
+    }
+
+    /** Two long numbers that a spreadsheet has rounded may have become one. */
+    private static String unshortened(Grid.Cell cell) {
+        if ((cell.kind() == Grid.Cell.Kind.NUMBER ? OVER_15_DIGITS : SCIENTIFIC)
+                .matcher(cell.text())
+                .matches()) {
+            throw new IllegalArgumentException(Texts.quote(cell.text())
+                    + " is a long number that may have lost digits: format the cell as text, and type it again");
+        }
+        return shown(cell);
     }
 
     private static String inOnePiece(Grid.Cell cell) {
