@@ -11,7 +11,11 @@ They are not called void, since a copy in another lane may open. Opening them by
 
 **Cost.** Two hashes and 17 stored bytes for each linked bid that was sealed elsewhere.
 
-**Not covered.** A false link inside a program's own set, one between two write-only bids, and a second copy of a slot that is signed with another link. The TypeScript client checks no links.
-All but the second copy have a test that is expected to fail. That one needs two validators to take one slot at the same moment.
+**The second round.** Java follows a set's chain from its commit, and TypeScript checks both kinds of link.
 
-**Test.** `UnhonouredReceiptsTest.aBidThatAFalseLinkVoidsIsNotListedAsAcknowledged`.
+**What no list can do.** A link between two write-only bids is masked by a key that the account's key cannot work out. Whoever could tell a true one from a false one could tell that mask from chance, which is what keeps such bids from a copy of the key.
+The list could only doubt every linked write-only bid, and so be wrong about all honest ones.
+
+**Not covered.** A second copy of a slot that is signed with another link. A read gives each slot once, and a test needs two validators to take one slot at the same moment.
+
+**Tests.** `UnhonouredReceiptsTest` and `false-link.test.ts`.

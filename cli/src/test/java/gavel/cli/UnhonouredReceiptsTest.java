@@ -43,7 +43,6 @@ class UnhonouredReceiptsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the links in a set are not checked", withExceptions = AssertionError.class)
     void norIsAMemberOfASet(@TempDir Path folder) throws Exception {
         assertListedAsCharged(folder, (bidding, bidder) -> {
             Sealer.SealedSet set = bidding.sealer().sealSet(bid(bidding, bidder, 0), new SecureRandom());

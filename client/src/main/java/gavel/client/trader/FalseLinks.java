@@ -2,12 +2,14 @@ package gavel.client.trader;
 
 import gavel.protocol.bid.Link;
 import gavel.protocol.lane.Receipt;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The bids that a false {@link Link} keeps from opening, with all that would open through them. Only a program with the account's
@@ -23,13 +25,24 @@ final class FalseLinks {
     /** The positions that those link to. */
     private final Set<Long> behind = new HashSet<>();
 
+    /** By a commit's slot, the index down from which its members may not open, or -1. Several threads may fill it in. */
+    private final Map<Digest, Integer> breaks = new ConcurrentHashMap<>();
+
     boolean cutsOff(Word bid) {
-        return cutOff.contains(bid);
+        boolean isMember = bid.isInSet() && !bid.isCommit() && !bid.isWithdrawal();
+        return isMember
+                ? bid.entry.memberIndex(0) <= breaks.computeIfAbsent(bid.witness().slot, _ -> breakBelow(bid.witness()))
+                : cutOff.contains(bid);
     }
 
     /** Takes an entry that was sealed elsewhere. */
-    void add(Fact.Found found) {
-        if (found.entry().hasLink(0) && found.entry().link(0).position() != Link.NO_POSITION && !found.lackedKey()) {
+    void add(Word word, Fact.Found found) {
+        if (word.isInSet()) {
+            word.linked = found.linked().or(() -> word.linked);
+            breaks.clear();
+        } else if (found.entry().hasLink(0)
+                && found.entry().link(0).position() != Link.NO_POSITION
+                && !found.lackedKey()) {
             long position = found.entry().link(0).position();
             Word target = targets.get(position);
             if (target == null) {
@@ -50,6 +63,21 @@ final class FalseLinks {
                 cutOff(bid);
             }
         }
+    }
+
+    private static int breakBelow(Word commit) {
+        Word linker = commit;
+        for (Word member : commit.listing.sets().membersOf(commit.slot).reversed()) {
+            if (!member.isWithdrawal()) {
+                if (linker.linked
+                        .filter(key -> !member.entry.open(0, key).isOpen())
+                        .isPresent()) {
+                    return member.entry.memberIndex(0);
+                }
+                linker = member;
+            }
+        }
+        return -1;
     }
 
     /** One that the key cannot read may not link to one that it can, so it is taken for one that does not open. */

@@ -128,7 +128,7 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
 
     private static Fact.Found found(Entries entry, Listing.Lot lot, Optional<BidKey> key, boolean lackedKey) {
         Content content = key.map(it -> entry.open(0, it)).orElse(Content.NONE);
-        boolean passesOn = content.isOpen() && entry.hasLink(0) && entry.tag(0) == Entries.NO_TAG;
+        boolean passesOn = content.isOpen() && entry.hasLink(0);
         Optional<BidKey> linked = key.filter(_ -> passesOn).map(it -> it.follow(entry.link(0)));
         return new Fact.Found(entry, lot.name(), Ask.in(content, lot), linked, lackedKey);
     }

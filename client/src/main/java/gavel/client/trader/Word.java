@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
@@ -41,6 +42,9 @@ final class Word {
 
     /** Present if this folder sealed it. */
     Optional<Fact.Sealed> sealed = Optional.empty();
+
+    /** The key in its link, if it is in a set, was sealed elsewhere and could be read. */
+    Optional<BidKey> linked = Optional.empty();
 
     Optional<Receipt> receipt = Optional.empty();
     Optional<Fact.Revealed> revealed = Optional.empty();

@@ -314,7 +314,7 @@ final class Words {
                 Word word = add(found.entry(), found.lot(), found.amount());
                 name(word, "");
                 if (!word.isOwn()) {
-                    falseLinks.add(found);
+                    falseLinks.add(word, found);
                 }
                 var _ = found.lackedKey() ? lackedKey.add(word) : lackedKey.remove(word);
             }
