@@ -22,9 +22,18 @@ Letting each validator choose the latest book would save a round trip. But its i
 | `bid place` read every book, to know a repeat. | The question names the request's lots, whose rows are not left out. Rows below a whole later book need not make up their own. |
 | Any command after a postponement read the cancelled listing whole, from validators or from its own disk. | It skips there too. A cancelled listing gives no receipts, so it reads two whole books, in case another machine does not see the last. |
 
-**Not fixed.** A repeat can only be told by the past of its lot, so a file on every lot still reads all. So does a new folder after the settlement. A folder that holds the earlier books reads them from its disk for `bid list`,
-for a name that finds nothing, and for a row that one of them had. No book is skipped that is later than a plain bid, or than the bid of a conditional change that may still stand. Entries outside sets are never skipped.
+**The third round.**
 
-**Tests.** `StandbyTest` and `WarmStandbyTest`.
+| what still read all | fix |
+| --- | --- |
+| A new folder after the settlement, when no commit has a receipt. | The rows of the book's members show that it counts. |
+| A history of books that were never committed. The folder counted earlier rows by their commits, and found few. | It reads from the latest book first, and then tries for the rest only up to a limit. That takes one more round. |
+| TypeScript's `lines`. | It skips as Java does, and reads all only if a bid is unfunded, since earlier ranks can decide which. |
+
+**Not fixed.** A repeat can only be told by the past of its lot, so a file on every lot still reads all. Validators cannot pick the rows that a file repeats, since they must not learn which amounts are equal. A folder that holds the earlier books reads them from its disk for `bid list`,
+for a name that finds nothing, and for a row that one of them had. No book is skipped that is later than a plain bid, or than the bid of a conditional change that may still stand. Entries outside sets are never skipped:
+an overridden one may have ended a bid on another line by its mark, or passed its mark on, so no single later entry shows that it can be left out.
+
+**Tests.** `StandbyTest`, `WarmStandbyTest` and `skipping.test.ts`.
 
 On four busy cores the tester's script needed a later close to set its 40 books. The withdrawal then took 6 s.

@@ -249,11 +249,7 @@ public final class Bids {
         Survey.Reading reading = Survey.await(auction.survey.start());
         if (auction.info().stage() == Stage.SETTLED) {
             try {
-                auction.sender.lookUpRows(
-                        () -> Futures.await(trader.client.reader().lot(auction.id, 0))
-                                .summary(),
-                        trader.keys,
-                        progress);
+                new ListingRead(trader, auction.info()).lookUpRows(progress);
             } catch (ClusterException e) {
                 return new Survey.Reading(
                         reading.shortfall().or(() -> Optional.of(e)), reading.unseen(), reading.hidesExposure());

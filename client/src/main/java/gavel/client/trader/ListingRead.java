@@ -70,6 +70,15 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         });
     }
 
+    void lookUpRows(Progress progress) {
+        trader.sender(auction.id())
+                .lookUpRows(
+                        () -> Futures.await(trader.client.reader().lot(auction.id(), 0))
+                                .summary(),
+                        trader.keys,
+                        progress);
+    }
+
     /** Whether one validator shows an entry that the folder lacks. */
     boolean hasNewsAt(int validator) {
         return Futures.join(trader.client
@@ -108,14 +117,26 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     /** Keeps what it finds. If much is unknown, it first reads all but the members of sets, to see which books it can skip. */
     private FoundEntries search(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
         long since = skipping(Skipping::below);
-        if (since == 0) {
-            FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
-            if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
-                return keep(few, terms);
-            }
-            since = Revision.MOST;
+        if (since > 0) {
+            return search(key, since, terms, progress);
         }
-        return search(key, since, terms, progress);
+        FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
+        if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
+            return keep(few, terms);
+        }
+        int worthReading = knownSlots().size() + Skipping.FEW;
+        FoundEntries latest = search(key, Revision.MOST, terms, progress);
+        if (!skipping(skipping -> skipping.mayHaveSkippedUnder(worthReading))) {
+            return latest;
+        }
+        // The earlier rows give ranks in ties. No commit tells how many of them were never committed.
+        FoundEntries rest = entries(key, new Extent(Omission.NONE, worthReading, onPage));
+        if (rest.shortfall().isPresent() || rest.entries().count() >= worthReading) {
+            return latest;
+        }
+        var _ = keep(rest, terms);
+        var _ = skipping(skipping -> skipping.afterReading(0, skipping.wholeLots(), rest, false));
+        return rest;
     }
 
     private FoundEntries search(SigningKey key, long since, CompletableFuture<Terms> terms, Progress progress) {
@@ -127,6 +148,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
                 .complete();
         if (since > 0 && !auction.hasEnded()) {
             trader.sender(auction.id()).lookUp(progress);
+        } else if (since > 0 && auction.stage() == Stage.SETTLED) {
+            lookUpRows(progress);
         }
         long next = skipping(skipping -> skipping.afterReading(since, lots, found, auction.stage() == Stage.CANCELLED));
         return next == since ? found : search(key, next, terms, progress);

@@ -65,21 +65,31 @@ final class Skipping {
                         && !words.sets().membersOf(book.slot).isEmpty())
                 .toList();
         // A cancelled listing gives no receipts, and other machines may not see its last commit.
-        if (since == 0 || whole.stream().anyMatch(Word::isProven) || (isCancelled && whole.size() > 1)) {
+        if (since == 0 || whole.stream().anyMatch(this::counts) || (isCancelled && whole.size() > 1)) {
             readLots = wholeLots;
             below = since;
             return since;
         }
-        long lower = books.stream()
+        return books.stream()
                 .mapToLong(Skipping::revision)
                 .filter(it -> it < since)
                 .max()
                 .orElse(0);
-        long members = words.sets().commits().stream()
-                .filter(commit -> revision(commit) < lower)
-                .mapToLong(commit -> commit.entry.commit(0).count())
-                .sum();
-        return members > words.slots().size() + FEW ? lower : 0;
+    }
+
+    /** Whether the last read left out fewer rows than this, as far as commits tell. */
+    boolean mayHaveSkippedUnder(int rows) {
+        return below > 0
+                && words.sets().commits().stream()
+                                .filter(commit -> revision(commit) < below)
+                                .mapToLong(commit -> commit.entry.commit(0).count())
+                                .sum()
+                        < rows;
+    }
+
+    /** After the settlement there are no receipts, and its members' rows show that a book counts. */
+    private boolean counts(Word book) {
+        return book.isProven() || words.sets().membersOf(book.slot).stream().allMatch(Word::isProven);
     }
 
     private static long revision(Word word) {
