@@ -131,6 +131,33 @@ test("after postponements the client finds the line that the command gave a furt
   await cancel("further");
 });
 
+test("a bid that the client re-prices after a postponement keeps its reference and its old slot", async () => {
+  const first = await market.list("repriced", "+1h", LOTS);
+  await market.bid(
+    "hydro",
+    first,
+    "send",
+    market.file("two.csv", ["lot,amount,reference", "north,700,", "south,700,peak"]),
+  );
+  const [{ slot }] = JSON.parse(await market.bid("hydro", first, "list", "--json"));
+  const second = await postpone("repriced", 2, LOTS.toReversed());
+  const { client } = market;
+  const sealer = market.sealer(second, "hydro", await client.clock());
+  await client.lines(sealer);
+  for (const lot of [2, 3]) {
+    await client.place(sealer.bid({ lot, line: 1, amountCents: 80_000n, depositCents: 500_000n }));
+  }
+  await market.bid(
+    "hydro",
+    second,
+    "withdraw",
+    "--file",
+    market.file("out.csv", ["lot,slot,reference", `north,${slot},`, "south,,peak"]),
+  );
+  assert.deepEqual(await market.standing("hydro", second), []);
+  await cancel("repriced");
+});
+
 test("if the new deposits exceed the funds, the trader chooses which bids to place again", async () => {
   await market.enrol(["thrifty"], "15000");
   await send("thrifty", await market.list("dearer", "+1h", LOTS), "north,1400", "south,1500", "east,1600");

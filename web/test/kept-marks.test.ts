@@ -45,3 +45,11 @@ test("a book's only row on a lot is the only bid that it has seen there", () => 
   sealer.see({ ...named, bytes: hexToBytes(bytesToHex(named.bytes).replace(markOf(named), unnamed)) });
   assert.deepEqual(sealer.book([ROW]).members.map(markOf), [unnamed]);
 });
+
+test("a reference is the same however its spaces and accents are typed, as on the command line", () => {
+  const sealer = newSealer();
+  const [typed, clean] = [" Mu\u0308ller\u00a0\t17 ", "M\u00fcller 17"];
+  assert.equal(sealer.mark(0, typed), sealer.mark(0, clean));
+  const lineOf = (reference: string) => sealer.furtherLineFrom(vectors.auction, { ...ROW, reference }, 0);
+  assert.equal(lineOf(typed), lineOf(clean));
+});

@@ -3,20 +3,24 @@ import type { Bulletin } from "./bulletin.ts";
 import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
 import { check, type Hex, Invalid } from "./codec.ts";
+import { contentOf } from "./content.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { Downloads } from "./downloads.ts";
-import { commitOf, type Entry, headerOf, type Line } from "./entry.ts";
+import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
+import { cutOff } from "./false-links.ts";
 import type { HandoverProof } from "./handover.ts";
 import { overLimit } from "./limit.ts";
 import { type LineValue, type ListedLots, lineage, lineValues, placesOf } from "./lines.ts";
-import { AuctionInfo, type Listing, type LotResult, type Rank } from "./records.ts";
+import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
 import { Rota } from "./rota.ts";
 import { type Draft, dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
-import { onLines, type SealedSet } from "./sets.ts";
+import type { SealedSet } from "./sets.ts";
+import { type Own, type Receipts, readRecent, readSince, type Source } from "./skipping.ts";
 import { type OwnEntry, type OwnLine, withStates } from "./states.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import { compareRanks, type RevealedRow } from "./verify.ts";
+import { waitingBids } from "./waiting.ts";
 
 /** How long a read waits before more validators are asked as well. */
 const PATIENCE_MS = 300;
@@ -25,6 +29,8 @@ const POLL_MS = 4_000;
 const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
+/** One page of an account's entries. With more, it is worth looking for books to skip. */
+const FEW_ENTRIES = 4_096;
 
 /** Uses a whole cluster, and trusts no single validator. */
 export class Client {
@@ -38,6 +44,7 @@ export class Client {
   private latest: AuctionInfo | undefined;
   /** The lineage that was last read. One never changes. */
   private lineage: ListedLots[] = [];
+  private readonly waiting = new WeakMap<Sealer, Header[] | undefined>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -95,26 +102,53 @@ export class Client {
    * @param fundsCents what the account's deposits may add up to, or its exposure under a credit limit
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
-    const [holdings, info, listings] = await Promise.all([
-      this.time.readWith(() =>
-        ofQuorum(this.cluster, this.rota.validators, (validator) =>
-          holdingAt(validator, this.validators.indexOf(validator) + 1, sealer),
-        ),
-      ),
+    const source = this.sourceOf(sealer);
+    const [recent, info, listings] = await Promise.all([
+      readRecent(source),
       this.auction(sealer.auction),
       this.lotsOfLineage(sealer.auction),
     ]);
-    sealer.follow(listings);
-    const entries = unite(this.cluster, holdings);
+    sealer.follow(listings, await this.waitingIn(listings, sealer));
+    const lines = await this.linesOf(recent, sealer, info, fundsCents);
+    // Earlier books give ranks, which can decide which bids are unfunded.
+    return recent.since > 0 && lines.some(({ unfunded }) => unfunded)
+      ? this.linesOf(await readSince(source, 0), sealer, info, fundsCents)
+      : lines;
+  }
+
+  /** A listing may be archived or take another key, and that must not keep a program from its present bids. */
+  private async waitingIn(listings: ListedLots[], sealer: Sealer): Promise<Header[] | undefined> {
+    const read = () => waitingBids(listings, sealer.key, (id) => this.sourceOf(sealer.in(id))).catch(() => undefined);
+    return this.waiting.set(sealer, this.waiting.get(sealer) ?? (await read())).get(sealer);
+  }
+
+  private sourceOf(sealer: Sealer): Source {
+    const holdings = (since: number, most: number) =>
+      this.time.readWith(() =>
+        ofQuorum(this.cluster, this.rota.validators, (validator) =>
+          holdingAt(validator, this.validators.indexOf(validator) + 1, sealer, since, most),
+        ),
+      );
+    return {
+      entries: async (since) => unite(this.cluster, await holdings(since, Number.POSITIVE_INFINITY)),
+      few: async () => {
+        const some = await holdings(0, FEW_ENTRIES);
+        return some.some(({ more }) => more) ? undefined : unite(this.cluster, some);
+      },
+      receipts: (entries) => this.receipts(entries),
+    };
+  }
+
+  private async linesOf(read: Own, sealer: Sealer, info: AuctionInfo, fundsCents?: bigint): Promise<OwnLine[]> {
+    const { entries, placed, receipts } = read;
     // Also the members of a set that has no commit yet, since that may still come.
     for (const entry of entries) {
       sealer.see(entry);
     }
-    const placed = onLines(entries);
-    const ranks = await this.ranks([...new Set(placed.values())]);
+    const keys = new Map(entries.map((entry) => [entry, sealer.keyOf(entry)]));
     const opened = (entry: Entry, proof = entry): OwnEntry => {
-      const { amountCents, megawatts } = sealer.read(entry) ?? {};
-      return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: ranks.get(proof) };
+      const { amountCents, megawatts } = contentOf(entry, keys.get(entry)) ?? {};
+      return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: receipts.get(proof)?.rank };
     };
     const own = [...placed].map(([entry, proof]) => opened(entry, proof));
     const hasMarks = info.edition !== undefined;
@@ -132,8 +166,12 @@ export class Client {
       .filter((entry) => !placed.has(entry) && !commitOf(entry))
       .map((entry) => opened(entry))
       .filter((member) => !isOut(member));
+    const unsure = cutOff(read, keys);
     return [
-      ...withStates(values, live, staged),
+      ...withStates(values, live, staged).map(
+        (line): OwnLine =>
+          line.state === "stands" && unsure.has(line.top.slot) ? { ...line, state: "unconfirmed" } : line,
+      ),
       ...unlimited(own.filter(isOut)).map((value): OwnLine => ({ ...value, state: "lot_withdrawn" })),
     ];
   }
@@ -190,22 +228,22 @@ export class Client {
     return this.lineage;
   }
 
-  /** The ranks of those entries for which one of 2q - n validators gives a receipt. */
-  private async ranks(entries: Entry[]): Promise<Map<Entry, Rank>> {
-    const ranks = new Map<Entry, Rank>();
+  /** Those that any of 2q - n validators gives. */
+  private async receipts(entries: Entry[]): Promise<Receipts> {
+    const receipts: Receipts = new Map();
     for (let from = 0; from < entries.length; from += REQUEST_ENTRIES) {
       const run = entries.slice(from, from + REQUEST_ENTRIES);
       let answers = 0;
       await this.first(async (validator) => {
         for (const [at, fate] of (await validator.receipts(run)).entries()) {
           if (fate.type === "acknowledged") {
-            ranks.set(run[at] as Entry, fate.rank);
+            receipts.set(run[at] as Entry, fate);
           }
         }
-        return ++answers >= this.cluster.overlap || run.every((entry) => ranks.has(entry)) || undefined;
+        return ++answers >= this.cluster.overlap || run.every((entry) => receipts.has(entry)) || undefined;
       });
     }
-    return ranks;
+    return receipts;
   }
 
   async listing(auction: Hex): Promise<Listing> {

@@ -2,7 +2,7 @@
  * Key links, as in docs/wire-format.md. A bid carries the key of an earlier one, so that validators need no shares of that.
  * They cannot see what a link hides, so it is safe only because nothing but a verified receipt makes a target.
  */
-import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { type Hex, int } from "./codec.ts";
 import { type Entry, LINK_AT, SIGNATURE_AT } from "./entry.ts";
 import { hash } from "./hash.ts";
@@ -57,16 +57,28 @@ export class Links {
   }
 }
 
+/** Where a link to the receipt's entry leads, unless none can. */
+export function positionOf({ next, path }: Receipt): Uint8Array | undefined {
+  const { lane, first } = next.header;
+  return lane.boot < BOOTS
+    ? concatBytes(int.encode(lane.owner * BOOTS + lane.boot), int.encode(first - path.count + path.index))
+    : undefined;
+}
+
+export const linkedPosition = ({ bytes }: Entry) => bytes.subarray(LINK_AT, LINK_AT + NO_POSITION.length);
+
+/** The key in the link of an entry that has this key. */
+export function linkedKey(entry: Entry, key: Hex): Hex {
+  const hidden = entry.bytes.subarray(LINK_AT + NO_POSITION.length, SIGNATURE_AT);
+  return bytesToHex(masked(hidden, hash("link-mask", key, linkedPosition(entry))));
+}
+
 /** The receipt must have been verified for the entry. */
-export function noteReceipt(entry: Entry, { next, path }: Receipt): void {
+export function noteReceipt(entry: Entry, receipt: Receipt): void {
   const bid = awaitingReceipts.get(entry);
-  const { auction, lane, first } = next.header;
+  const position = positionOf(receipt);
   awaitingReceipts.delete(entry);
-  if (bid?.auction === auction && bid.leaf === hash("entry", entry.bytes) && lane.boot < BOOTS) {
-    const place = first - path.count + path.index;
-    bid.targets.push({
-      position: concatBytes(int.encode(lane.owner * BOOTS + lane.boot), int.encode(place)),
-      key: bid.key,
-    });
+  if (bid?.auction === receipt.next.header.auction && bid.leaf === hash("entry", entry.bytes) && position) {
+    bid.targets.push({ position, key: bid.key });
   }
 }

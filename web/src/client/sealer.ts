@@ -3,7 +3,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import type { Clock, Unchecked } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
-import { check, type Hex, int, long, MAX_CENTS, money, text } from "./codec.ts";
+import { check, type Hex, int, long, money, text } from "./codec.ts";
+import { type Content, contentOf, messageOf } from "./content.ts";
 import type { Entry, Header, Line } from "./entry.ts";
 import {
   BODY_AT,
@@ -31,11 +32,9 @@ import { type SealedSet, slotsHash } from "./sets.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
 const LEAST_REVISION = 2 ** 16;
-const MOST_REVISION = 2 ** 40 - 1;
+export const MOST_REVISION = 2 ** 40 - 1;
 /** However wrong a time is, this leaves more revisions than an account has entries. */
 const LAST_DATE = MOST_REVISION - 2 ** 20;
-const MAX_MEGAWATTS = 2 ** 31 - 1;
-const PADDING = new Uint8Array(16);
 const NO_MESSAGE = new Uint8Array(PROOF_AT - BODY_AT);
 
 const LINE_BYTES = 16;
@@ -89,13 +88,12 @@ export function readSeed(json: string): Uint8Array {
 export const revisionAt = (timeMs: number) =>
   Math.max(LEAST_REVISION, Math.min(Math.floor(timeMs) - EPOCH_MS, LAST_DATE));
 
-function messageOf({ amountCents, megawatts = 0 }: Draft): Uint8Array {
-  check(
-    Number.isInteger(megawatts) && megawatts >= 0 && megawatts <= MAX_MEGAWATTS,
-    `${megawatts} is no whole number of MW`,
-  );
-  return concatBytes(money.encode(amountCents), long.encode(BigInt(megawatts)), PADDING);
-}
+/** As the command line takes a reference: with composed accents, and single plain spaces between words. */
+const cleaned = (reference: string) =>
+  reference
+    .replace(/[\p{White_Space}\u180e]+/gu, " ")
+    .replace(/^ | $/g, "")
+    .normalize("NFC");
 
 /** Makes and reads one account's entries in one auction. It does not check them against the listing or the account's funds. */
 export class Sealer {
@@ -115,12 +113,14 @@ export class Sealer {
   /** The marks that it has sealed or seen on several lines. It cannot know which of those entries count. */
   private readonly roaming = new Set<Hex>();
   private listings: ListedLots[] = [];
+  /** By line, the bids that wait in the cancelled listings. */
+  private waiting = new Map<string, Noted>();
 
   /** @param clock from `Client.clock`. Without one it seals only plain bids */
   constructor(
     private readonly cluster: Cluster,
     readonly auction: Hex,
-    account: string,
+    private readonly account: string,
     seed: Uint8Array,
     private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked">>,
   ) {
@@ -196,7 +196,7 @@ export class Sealer {
     for (const { lot } of rows) {
       (lots.has(lot) ? crowded : lots).add(lot);
     }
-    for (const last of this.lasts.values()) {
+    for (const last of new Map([...this.waiting, ...this.lasts]).values()) {
       if (last.line !== 1 && !last.withdrawal && !this.isSwept(last)) {
         crowded.add(last.lot);
       }
@@ -249,19 +249,15 @@ export class Sealer {
   }
 
   /** As `readBack`, with the quantity, which is 0 in a bid for a whole lot. */
-  read({ bytes }: Entry): { amountCents: bigint; megawatts: number } | undefined {
+  read(entry: Entry): Content | undefined {
+    return contentOf(entry, this.keyOf(entry));
+  }
+
+  /** The key that opens this one entry, if the account's key can work that out. */
+  keyOf({ bytes }: Entry): Hex | undefined {
     const header = bytes.subarray(0, U_AT);
     const { u, k } = this.envelopes.pair(this.randomness(header));
-    const plaintext = masked(
-      bytes.subarray(BODY_AT, PROOF_AT),
-      hash("body-mask", this.bidKey(header, u, k), u.subarray(0, 4)),
-    );
-    const fields = new DataView(plaintext.buffer);
-    const [amountCents, megawatts] = [fields.getBigUint64(0), fields.getBigUint64(8)];
-    const opens = equalBytes(u, bytes.subarray(U_AT, BODY_AT)) && equalBytes(plaintext.subarray(16), PADDING);
-    return opens && amountCents <= MAX_CENTS && megawatts <= MAX_MEGAWATTS
-      ? { amountCents, megawatts: Number(megawatts) }
-      : undefined;
+    return equalBytes(u, bytes.subarray(U_AT, BODY_AT)) ? this.bidKey(header, u, k) : undefined;
   }
 
   /** Makes sure that what it seals next on the entry's line overrides that entry. */
@@ -293,16 +289,24 @@ export class Sealer {
     }
   }
 
-  /** Takes the listings that its auction has had, since a reference keeps its mark through postponements. */
-  follow(listings: ListedLots[]): void {
+  /** Takes the listings that its auction has had, and the bids that wait there, since a bid keeps its mark through postponements. */
+  follow(listings: ListedLots[], waiting: Noted[] = []): void {
     this.listings = listings;
+    this.waiting = new Map(waiting.map((bid) => [lineId(bid), bid]));
+  }
+
+  /** One for the same key in another listing. */
+  in(auction: Hex): Sealer {
+    return new Sealer(this.cluster, auction, this.account, this.#seed, this.clock);
   }
 
   /** What stands for a reference in a header: the mark that it already has, or else the first listing's. Only the key can work it out. */
   mark(lot: number, reference: string): Hex {
-    const marks = (reference ? [...placesOf(this.listings, lot).slice(0, -1), { id: this.auction, lot }] : []).map(
-      (listed) =>
-        hash("reference-mark", this.#seed, listed.id, int.encode(listed.lot), text.encode(reference)).slice(0, 16),
+    const places = [...placesOf(this.listings, lot).slice(0, -1), { id: this.auction, lot }];
+    check(!reference || cleaned(reference) !== "", "a reference cannot be blank");
+    // 4.0.0 took a reference as it was given.
+    const marks = [...new Set(reference ? [cleaned(reference), reference] : [])].flatMap((name) =>
+      places.map((at) => hash("reference-mark", this.#seed, at.id, int.encode(at.lot), text.encode(name)).slice(0, 16)),
     );
     return marks.find((mark) => this.marked.has(mark)) ?? marks[0] ?? NO_MARK;
   }
@@ -331,7 +335,7 @@ export class Sealer {
     { lot, amountCents, megawatts, reference = "" }: Omit<Draft, "depositCents">,
     twin: number,
   ): Line {
-    const words = [int.encode(lot), money.encode(amountCents), text.encode(reference), int.encode(twin)];
+    const words = [int.encode(lot), money.encode(amountCents), text.encode(cleaned(reference)), int.encode(twin)];
     const quantity = megawatts ? [int.encode(megawatts)] : [];
     return hash("further-line", this.#seed, first, ...words, ...quantity).slice(0, 32);
   }
@@ -370,7 +374,7 @@ export class Sealer {
 
   /** That of the bid which the line is known to have. */
   private markOn(place: Place): Hex {
-    const last = this.lasts.get(lineId(place));
+    const last = this.lasts.get(lineId(place)) ?? this.waiting.get(lineId(place));
     const hasMoved = last && (this.marked.get(last.mark)?.revision ?? 0) > last.revision;
     return !last || last.withdrawal || hasMoved || this.isSwept(last) ? NO_MARK : last.mark;
   }

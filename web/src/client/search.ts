@@ -23,6 +23,8 @@ const MOST_PAGES = 1_024;
 /** All that one validator holds, unverified. */
 export interface Holding extends Sample, Pick<OwnEntries, "hasLines" | "keys"> {
   entries: Entry[];
+  /** Whether it says that it has more than were asked for. */
+  more?: boolean;
 }
 
 /**
@@ -85,8 +87,19 @@ export function ofQuorum<T>(
   });
 }
 
-/** Asks one validator for page after page. */
-export async function holdingAt(validator: Validator, number: number, sealer: Sealer): Promise<Holding> {
+/**
+ * Asks one validator for page after page.
+ *
+ * @param since the revision below which it may leave out the members of sets
+ * @param most once it has shown so many, it is asked no further
+ */
+export async function holdingAt(
+  validator: Validator,
+  number: number,
+  sealer: Sealer,
+  since: number,
+  most: number,
+): Promise<Holding> {
   const { auction, shard } = sealer;
   const entries: Entry[] = [];
   for (let pages = 1; ; pages++) {
@@ -99,7 +112,7 @@ export async function holdingAt(validator: Validator, number: number, sealer: Se
       groups: ALL_GROUPS,
       known,
     });
-    const page = await validator.ownEntries(auction, shard, question);
+    const page = await validator.ownEntries(auction, shard, question, since);
     const sample = sampleOf(page.clockNs);
     if (!page.hasLines) {
       return { ...sample, hasLines: false, keys: page.keys, entries: [] };
@@ -110,8 +123,8 @@ export async function holdingAt(validator: Validator, number: number, sealer: Se
       check(isCurrentLayout(bytes), "it shows an entry of another layout");
       entries.push({ auction, shard, slot: slotOf(auction, shard, bytes), bytes });
     }
-    if (!page.more) {
-      return { ...sample, hasLines: page.hasLines, keys: page.keys, entries };
+    if (!page.more || entries.length >= most) {
+      return { ...sample, hasLines: page.hasLines, keys: page.keys, entries, more: page.more };
     }
     check(entries.length <= MOST_KNOWN && pages < MOST_PAGES, "it shows more than an account can have");
   }

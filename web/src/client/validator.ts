@@ -145,8 +145,9 @@ export class Validator {
   }
 
   /** Its word, in answer to a `Sealer.question`. */
-  ownEntries(auction: Hex, shard: number, question: Uint8Array): Promise<OwnEntries> {
-    return this.lasting.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries?${EDITION}`, question);
+  ownEntries(auction: Hex, shard: number, question: Uint8Array, since = 0): Promise<OwnEntries> {
+    const query = since > 0 ? `since=${since}&${EDITION}` : EDITION;
+    return this.lasting.ask(OwnEntries, shard, `/v1/auctions/${auction}/account-entries?${query}`, question);
   }
 
   /** Only an acknowledgment is proof. */

@@ -1,0 +1,40 @@
+/** Which earlier books the client reads. */
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { commitOf, NO_TAG } from "../src/client/entry.ts";
+import { Cluster, type Entry, headerOf, Sealer } from "../src/client/index.ts";
+import { type Receipts, readRecent } from "../src/client/skipping.ts";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../protocol/src/test/resources/line-vectors.json", import.meta.url), "utf8"),
+);
+const cluster = new Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
+const seed = hexToBytes(vectors.seed);
+const sealer = new Sealer(cluster, vectors.auction, "hydro", seed, { passedMs: () => Date.UTC(2027, 0) });
+const ROW = { lot: 0, amountCents: 190n, depositCents: 500n };
+const [first, second, third] = [sealer.book([ROW]), sealer.book([ROW]), sealer.book([ROW])];
+const ALL = [first, second, third].flatMap(({ members, commit }) => [...members, commit]);
+
+/** How many books it reads whole, where validators hold these entries and say that they have many. */
+async function booksRead(held: Entry[], unreceipted?: Entry): Promise<number> {
+  const { placed } = await readRecent({
+    few: async () => undefined,
+    entries: async (since) =>
+      held.filter((entry) => commitOf(entry) || headerOf(entry).tag === NO_TAG || headerOf(entry).revision >= since),
+    receipts: async (entries) =>
+      new Map(entries.filter((entry) => entry !== unreceipted).map((entry) => [entry, {}])) as Receipts,
+  });
+  return [...placed.keys()].filter(commitOf).length;
+}
+
+test("it reads only the latest book", async () => assert.equal(await booksRead(ALL), 1));
+
+test("a commit with no receipt hides no book", async () => assert.equal(await booksRead(ALL, third.commit), 2));
+
+test("nor does one that lacks its members", async () =>
+  assert.equal(await booksRead(ALL.filter((entry) => !third.members.includes(entry))), 2));
+
+test("any book may have withdrawn a plain bid", async () =>
+  assert.equal(await booksRead([...ALL, new Sealer(cluster, vectors.auction, "hydro", seed).bid(ROW)]), 3));
