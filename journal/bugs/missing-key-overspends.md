@@ -8,4 +8,7 @@
 
 **Fix.** Every command and `account show` say that the exposure is not known, as for a write-only bid, and commands exit with 1. Unseen deposits now add to known exposures, and such a bid is refused.
 
+**The second round.** That only warned, after the bid was sent. A request that needs more funds is now the slip `unread` while the folder lacks the key of another auction with a credit limit, unless it has read that no bid is there.
+Lowering and withdrawing go through. The cost is that such a machine needs the key, or `--allow unread`, even if the funds would do.
+
 **Test.** `UnreadExposureTest`.

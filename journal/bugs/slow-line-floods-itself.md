@@ -39,7 +39,9 @@ With 4 validators behind 600 kbit/s, `bid place` on a listing of 2 MB exited wit
 A log of the requests then showed that one command fetched the listing twice, the second time just as the first ended. A client now shares a download among its readers, and keeps the latest.
 At first I had counted four fetches, but that log also had another process's requests.
 
-The copies stay. To stop reading all but the quickest would save time and change no answer, and was not built. A change still waits only 30 s for the account's own entries.
+The copies stay. To stop reading all but the quickest would save time and change no answer, and was not built.
+
+A read of the account's own entries still ended after 2 minutes, and a change waited 30 s for the read that confirms it. Both times now begin anew in the same way.
 
 ## The tests
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An account has set a large book, and then one of two rows. A folder that is made from its key then takes over. */
@@ -56,7 +58,7 @@ class StandbyTest {
             assertThat(Player.listed(player.run(machine, "bid list --json"), "state", "acknowledged"))
                     .containsExactly("south 60");
         }
-        assertThat(rowsIn(standby)).isEqualTo(2);
+        assertThat(rowsIn(standby, player)).isEqualTo(2);
     }
 
     @Test
@@ -73,7 +75,7 @@ class StandbyTest {
     void itSendsABidWithoutReadingTheSweptBook() throws IOException {
         Path standby = player.bareKey(player.home);
         player.run(standby, "bid place south 60");
-        assertThat(rowsIn(standby)).isEqualTo(2);
+        assertThat(rowsIn(standby, player)).isEqualTo(2);
     }
 
     @Test
@@ -92,11 +94,7 @@ class StandbyTest {
         }
         assertThat(Player.listed(wind.run(standby, "bid list --json"), "state", "acknowledged"))
                 .containsExactly("north 50");
-        try (Stream<Path> files = Files.walk(standby)) {
-            assertThat(files.mapToLong(file -> file.toFile().length()).sum())
-                    .as("bytes, of which each row takes over 100")
-                    .isLessThan(450_000);
-        }
+        assertLacksTheLargeBook(standby);
     }
 
     @Test
@@ -106,12 +104,81 @@ class StandbyTest {
     void itSendsABidWithoutReadingItsOwnLotsPast() throws IOException {
         Path standby = player.bareKey(player.home);
         player.run(standby, "bid place east 70");
-        assertThat(rowsIn(standby)).isLessThan(4_500);
+        assertThat(rowsIn(standby, player)).isLessThan(4_500);
     }
 
-    private static int rowsIn(Path machine) {
+    @ParameterizedTest
+    @CsvSource({"a,17,17.0", "b,17.00,17", "c,0042,42"})
+    void aWithdrawnBidDoesNotComeBackBecauseAProgramHasRespeltItsReference(String name, String first, String second)
+            throws IOException {
+        Player trader = new Player(venue, name, 10_000, player.close());
+        trader.run(trader.home, "bid place north 70 --reference " + first);
+        assertThat(trader.run(trader.home, "bid withdraw " + first).exit()).isZero();
+        Path standby = trader.bareKey(trader.home);
+
+        var again = trader.run(standby, "bid send " + venue.file("lot,amount,reference\nnorth,70," + second));
+
+        assertThat(again.exit()).isEqualTo(2);
+        assertThat(again.err()).contains("column reference", '"' + first + '"');
+        assertThat(trader.run(standby, "bid place north 70 --reference 17.5").exit())
+                .isZero();
+    }
+
+    @Test
+    void itSkipsABookThatWasNeverCommitted() throws IOException {
+        Player solar = new Player(venue, "solar", 10_000_000, player.close());
+        Path stopped = venue.file("lot,amount\n" + "east,70\n".repeat(4_500));
+        solar.run(solar.home, Set.of(Fault.COMMIT, Fault.HELD), List.of("bid", "set", stopped.toString()));
+        solar.run(solar.home, "bid set " + venue.file("lot,amount\nnorth,50"));
+        Path standby = solar.bareKey(solar.home);
+
+        assertThat(Player.listed(solar.run(standby, "bid list --json"), "state", "acknowledged"))
+                .containsExactly("north 50");
+        assertLacksTheLargeBook(standby);
+    }
+
+    @Test
+    void afterTheSettlementItListsWhatWonWithoutReadingTheSweptBook(@TempDir Path folder) throws Exception {
+        try (Venue own = new Venue(folder)) {
+            Player tide = new Player(own, "tide", 10_000_000, player.close());
+            for (String rows : List.of("east,70\n".repeat(4_500), "north,50")) {
+                tide.run(tide.home, "bid set " + own.file("lot,amount\n" + rows));
+            }
+            tide.closeAll();
+            Path standby = tide.bareKey(tide.home);
+
+            for (int process = 0; process < 2; process++) {
+                var list = tide.run(standby, "bid list --json");
+                assertThat(list.exit()).as(tide::story).isZero();
+                assertThat(Player.listed(list, "status", "won")).containsExactly("north 50");
+            }
+            assertLacksTheLargeBook(standby);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "validators leave out only the members of sets", withExceptions = AssertionError.class)
+    void itSkipsAmountsThatWereReplacedOneByOne() throws IOException {
+        Player peat = new Player(venue, "peat", 10_000, player.close());
+        for (String command : List.of("bid place north 50", "bid replace north 60")) {
+            peat.run(peat.home, command);
+        }
+        Path standby = peat.bareKey(peat.home);
+        peat.run(standby, "bid list");
+        assertThat(rowsIn(standby, peat)).isEqualTo(1);
+    }
+
+    private static void assertLacksTheLargeBook(Path machine) throws IOException {
+        try (Stream<Path> files = Files.walk(machine)) {
+            assertThat(files.mapToLong(file -> file.toFile().length()).sum())
+                    .as("bytes, of which each row takes over 100")
+                    .isLessThan(450_000);
+        }
+    }
+
+    private static int rowsIn(Path machine, Player owner) {
         Statement stored = new Trader(venue.client(), AccountFolder.open(machine))
-                .bids(player.auction())
+                .bids(owner.auction())
                 .storedStatement();
         return stored.bids().size() + stored.earlier().size();
     }

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UnreadExposureTest {
     @ParameterizedTest
     @CsvSource({"limit,1,exposure is not known", "deposit,2,100.00 free"})
-    void aMachineThatLacksTheNewKeyDoesNotOverspendWithoutAWord(
-            String collateral, int exit, String told, @TempDir Path folder) throws Exception {
+    void aMachineThatLacksTheNewKeyDoesNotOverspendUnlessItIsAllowedTo(
+            String collateral, int exitIfAllowed, String told, @TempDir Path folder) throws Exception {
         try (Venue venue = new Venue(folder)) {
             Path home = venue.enrol("hydro", 1_000);
             Path other = folder.resolve("other");
@@ -30,12 +30,17 @@ class UnreadExposureTest {
             venue.ok("exchange", "list", nextLots, "--name", "next", "--close", "+2h", "--collateral", collateral);
             venue.ok("bid", "set", book, "--auction", "next", "--account", home);
 
-            var second = venue.run(
-                    Map.of(),
-                    List.of("bid", "set", book.toString(), "--auction", "day", "--account", other.toString()));
+            Map<String, Object> there = Map.of("--auction", "day", "--account", other);
+            var second = venue.run(there, List.of("bid", "set", book.toString()));
 
             assertThat(second.err()).contains(told);
-            assertThat(second.exit()).isEqualTo(exit);
+            assertThat(second.exit()).isEqualTo(2);
+            assertThat(Venue.json(venue.ok("bid", "list", "--json", "--auction", "day", "--account", home)))
+                    .isEmpty();
+
+            var allowed = venue.run(there, List.of("bid", "set", book.toString(), "--allow", "unread"));
+            assertThat(allowed.err()).contains(told);
+            assertThat(allowed.exit()).isEqualTo(exitIfAllowed);
         }
     }
 }

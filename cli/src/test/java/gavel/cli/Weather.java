@@ -48,6 +48,8 @@ final class Weather implements SocketWatcher {
         HALF_READ,
         /** The same, but then all do. */
         LATE_READ,
+        /** They are too busy to list the account's entries until the command has found that it cannot do without. */
+        BUSY,
         /** A read of the account's entries is lost on its way, so its sender waits. */
         LOST_READ,
         /** They answer nothing, and entries are held. */
@@ -115,6 +117,10 @@ final class Weather implements SocketWatcher {
         }
         Matcher read = READ.matcher(address);
         if (read.matches() && faults.contains(Fault.LOST_READ)) {
+            return false;
+        }
+        if (read.matches() && faults.contains(Fault.BUSY) && !traderIsIn("awaitUnlessInOutage")) {
+            request.fail(503, "it is busy", new byte[0]);
             return false;
         }
         boolean early = faults.contains(Fault.LIAR_AHEAD);
@@ -211,11 +217,15 @@ final class Weather implements SocketWatcher {
 
     /** A body can be read only once, and a member's must reach the validator. So this looks at what the trader is waiting for. */
     private boolean isCommitting() {
-        if (Stream.of(trader.getStackTrace())
-                .anyMatch(frame -> frame.getMethodName().equals("sendCommit"))) {
+        if (traderIsIn("sendCommit")) {
             hasCommitted = true;
         }
         return hasCommitted;
+    }
+
+    private boolean traderIsIn(String method) {
+        return Stream.of(trader.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals(method));
     }
 
     private boolean holdsEntries() {

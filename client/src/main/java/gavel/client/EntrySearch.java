@@ -72,6 +72,9 @@ final class EntrySearch {
     private volatile String trouble = "the others did not answer in time";
     private volatile long advancedNs = began.stopwatchNs();
 
+    /** When it began, or last had an honest validator's page held up by the line. */
+    private volatile long freshNs = began.stopwatchNs();
+
     /** @param witnesses how many validators must call a key the account's */
     EntrySearch(
             Client client,
@@ -135,7 +138,7 @@ final class EntrySearch {
         Duration restAfter = EVERYONE_AFTER;
         int asked = 0;
         int spares = 0;
-        while (!isOver() && leftNs(patience, began.stopwatchNs()) > 0) {
+        while (!isOver() && leftNs(patience, freshNs) > 0) {
             if (spares == 0 && leftNs(restAfter, began.stopwatchNs()) <= 0) {
                 spares = 2 * (cluster.quorum() - finished.size());
             }
@@ -149,9 +152,11 @@ final class EntrySearch {
                 var _ = listings.submit(() -> list(validator, signatures));
             }
             awaitHonestReplies(order.subList(0, asked));
-            Duration until = asked < order.size() ? shorter(moreAfter, patience) : patience;
-            Future<Sample> listing =
-                    listings.poll(Math.min(PAUSE.toNanos(), leftNs(until, began.stopwatchNs())), TimeUnit.NANOSECONDS);
+            long waitNs = Math.min(PAUSE.toNanos(), leftNs(patience, freshNs));
+            if (asked < order.size()) {
+                waitNs = Math.min(waitNs, leftNs(moreAfter, began.stopwatchNs()));
+            }
+            Future<Sample> listing = listings.poll(waitNs, TimeUnit.NANOSECONDS);
             if (listing != null) {
                 count(listing);
             }
@@ -168,6 +173,10 @@ final class EntrySearch {
         links.loop().execute(() -> {
             if (links.awaitHonestReplies(asked) > 0) {
                 advancedNs = System.nanoTime();
+                if (leftNs(Inquiry.PATIENCE, began.stopwatchNs()) < 0) {
+                    freshNs = advancedNs;
+                    SlowLine.seen();
+                }
             }
         });
     }

@@ -6,13 +6,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** When this machine's line was last seen to hold up an honest validator's reply. All its clients share that line. */
-final class SlowLine {
+public final class SlowLine {
     private static volatile long seenNs = System.nanoTime();
 
     private SlowLine() {}
 
     static void seen() {
         seenNs = System.nanoTime();
+    }
+
+    public static Duration sinceSeen() {
+        return Duration.ofNanos(System.nanoTime() - seenNs);
     }
 
     /** Like {@code orTimeout}, but the time starts anew whenever the line is seen to be slow. */
@@ -23,7 +27,7 @@ final class SlowLine {
 
     private static void lookIn(long delayNs, CompletableFuture<?> answer, Duration patience) {
         var _ = answer.copy().orTimeout(delayNs, TimeUnit.NANOSECONDS).whenComplete((_, _) -> {
-            long leftNs = patience.toNanos() - (System.nanoTime() - seenNs);
+            long leftNs = patience.minus(sinceSeen()).toNanos();
             if (answer.isDone()) {
                 return;
             }

@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader whose line needs five seconds for one reply. Every further copy that it asks for would share that line. */
 class SlowLineTest extends OnScriptedCluster {
@@ -49,6 +50,16 @@ class SlowLineTest extends OnScriptedCluster {
 
         assertThat(listing(network.client()).join()).isEqualTo(LISTING);
         assertThat(servers.validatorsAsked()).hasSizeLessThanOrEqualTo(ScriptedCluster.LIARS + 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "one reply that trickles may be a liar's", withExceptions = AssertionError.class)
+    void aReplyThatKeepsArrivingIsFetchedOnce() {
+        byte[] body = Wire.encode(LISTING);
+        servers.script = asked -> trickle(asked, body);
+
+        var _ = listing(network.client()).join();
+        assertThat(servers.validatorsAsked()).hasSize(1);
     }
 
     @Test
@@ -106,7 +117,7 @@ class SlowLineTest extends OnScriptedCluster {
         };
         var listing = CompletableFuture.supplyAsync(
                 () -> Futures.await(listing(network.client())), Thread::startVirtualThread);
-        var entries = network.client().reader().entries(OPEN, "anna", KEY, List.of(), EVENTUALLY);
+        var entries = network.client().reader().entries(OPEN, "anna", KEY, List.of(), Duration.ofSeconds(20));
         var fromLiars = network.client().reader().listing(Digest.ZERO);
         var fromOneLiar = network.client().reader().status(1, 0);
 

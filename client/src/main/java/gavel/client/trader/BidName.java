@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  *
  * @param which its reference, its lot or the start of its slot
  * @param row where it is in its file, for error messages
- * @param amount what the bid asks for, or once did. It picks no bid, but the one that a lot alone finds must fit it
+ * @param amount what the bid asks for, or once did. It picks no bid, but the one that a lot or line alone finds must fit it
  * @param quantity likewise
  * @param unreferenced whether its reference is left empty, so that it may mean an ended bid that had none
  */
@@ -38,6 +38,7 @@ public record BidName(
     static final Pattern SLOT_START = Pattern.compile("[0-9a-f]{6,64}");
 
     public BidName {
+        reference = Texts.clean(reference);
         line = line(line);
     }
 
@@ -50,7 +51,7 @@ public record BidName(
     }
 
     public static BidName of(String lot, String reference) {
-        return new BidName("", Texts.lot(lot), Texts.clean(reference), "", Optional.empty());
+        return new BidName("", Texts.lot(lot), reference, "", Optional.empty());
     }
 
     public static BidName onLine(String lot, String line) {
@@ -59,7 +60,7 @@ public record BidName(
 
     private static BidName withdrawnIn(Row row) {
         BidName name = in(row);
-        return name.isOnlyLot()
+        return name.isOnlyPlace()
                 ? name.asking(
                         Optional.of(row).filter(_ -> row.isFilled("amount")).map(Wish::amountIn),
                         row.optionalMegawatts("quantity"))
@@ -93,7 +94,12 @@ public record BidName(
     }
 
     boolean isOnlyLot() {
-        return which.isEmpty() && reference.isEmpty() && line.isEmpty();
+        return isOnlyPlace() && line.isEmpty();
+    }
+
+    /** Whether it says where a bid is, and not which. */
+    boolean isOnlyPlace() {
+        return which.isEmpty() && reference.isEmpty();
     }
 
     /** Says where a mistake about this bid is. */

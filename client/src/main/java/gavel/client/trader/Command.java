@@ -103,6 +103,9 @@ final class Command {
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = awaitUnlessInOutage(read);
             requireReady(read.auction(), request, reading);
+            if (stored.planned().onlyAmountsStopIt()) {
+                throw stoppedByItsAmounts(read.auction(), request, reading);
+            }
             stored = store(read.auction(), request, reading);
         } else if (!stored.planned().isClean()
                 && timesSince(read.auction()).allMatch(it -> it.width().compareTo(Timing.LEEWAY) > 0)) {
@@ -123,14 +126,26 @@ final class Command {
         }
     }
 
+    /** With other amounts it would have gone before the read. To send it now would show validators that these pass a bound. */
+    private RuntimeException stoppedByItsAmounts(OwnAuction auction, Request request, Survey.Reading reading) {
+        Planner.Planned now = auction.trader.stores.look(() -> plan(auction, request, reading, caller));
+        var _ = auction.trader.stores.flush();
+        return now.isClean()
+                ? nothingSent(
+                        false,
+                        "the validators were slow, and by what the folder knew, the funds or a deposit did not cover this. They do now: give it again")
+                : refusal(now, reading);
+    }
+
     /** A read that a command gives up ends with its process, so the next try would get no further. */
     private Survey.Reading awaitUnlessInOutage(Read read) {
-        Survey.Reading reading = Survey.await(read.answer(), LONGER);
-        if (!read.answer().isDone() && lacksTime(read.auction())) {
-            askTheTime(read.auction());
+        OwnAuction auction = read.auction();
+        var _ = Survey.await(read.answer(), LONGER);
+        if (!read.answer().isDone() && lacksTime(auction)) {
+            askTheTime(auction);
         }
-        return lacksTime(read.auction()) && read.auction().survey.largestPage() == 0
-                ? reading
+        return lacksTime(auction)
+                ? auction.survey.awaitIfItBrings(1, read.answer(), Survey.NO_LIMIT)
                 : Survey.await(read.answer());
     }
 
@@ -218,10 +233,10 @@ final class Command {
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
                 ? Survey.await(answer, preview ? LONGER : brief(auction))
                 : Survey.await(answer);
-        if (!preview && !answer.isDone() && auction.survey.largestPage() >= Shortcut.WORTH_IT) {
-            // The folder is a whole book behind, and a change by what it knows would have to be checked against every
-            // book since.
-            reading = Survey.await(answer, left(auction).minus(NEAR_CLOSE));
+        if (!preview && !answer.isDone()) {
+            // A change by a folder that is a whole book behind would have to be checked against every book since.
+            reading = auction.survey.awaitIfItBrings(
+                    Shortcut.WORTH_IT, answer, left(auction).minus(NEAR_CLOSE));
         }
         if (!route(auction, request).equals(auction)) {
             return read(auction, request, preview);
@@ -356,7 +371,7 @@ final class Command {
         // An answer shows that validators are there, and then a true word is worth the wait.
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
-        return Survey.await(answer, answered ? patience : BRIEF);
+        return answered ? Survey.awaitOnAnyLine(answer, patience) : Survey.await(answer, BRIEF);
     }
 
     private Outcome deliver(Optional<Request> request, Stored stored) {

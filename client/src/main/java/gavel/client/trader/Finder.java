@@ -98,10 +98,12 @@ final class Finder {
                 : Stream.concat(Stream.of(word), view.ofBid(word));
     }
 
-    /** Whether the rest of a row that names only a lot is true of the bid there, as far as this folder can read it. */
+    /** Whether the rest of a row that names only a lot or line is true of the bid there, as far as this folder can read it. */
     boolean describes(BidName name, LineView line) {
-        if (!name.isOnlyLot() || !line.isWanted()) {
+        if (!name.isOnlyPlace() || !line.isWanted()) {
             return true;
+        } else if (!name.isOnlyLot()) {
+            return asksAs(name, line) || view.on(line.id().lot()).stream().noneMatch(other -> asksAs(name, other));
         }
         List<Word> words = line.ofPresentBid();
         boolean fitsAnother = name.unreferenced()
@@ -110,6 +112,11 @@ final class Finder {
         return !fitsAnother
                 && words.stream()
                         .anyMatch(word -> word.amount.map(name::describes).orElse(true));
+    }
+
+    private static boolean asksAs(BidName name, LineView line) {
+        return (name.amount().isPresent() || name.quantity().isPresent())
+                && line.top().flatMap(top -> top.amount).filter(name::describes).isPresent();
     }
 
     /** The void bids that fit the name. */
@@ -174,9 +181,18 @@ final class Finder {
             parts.add(withReference(lot, name.reference()));
         }
         Stream<Word> words = parts.isEmpty() ? view.wordsOn(lot) : parts.getFirst().stream();
-        return words.filter(word -> name.line().isEmpty() || word.id.line().equals(Line.parse(name.line())))
+        List<Word> fitting = words.filter(
+                        word -> name.line().isEmpty() || word.id.line().equals(Line.parse(name.line())))
                 .filter(word -> name.reference().isEmpty() || has(word, name.reference()))
                 .toList();
+        // A saved row has the line that its bid had then.
+        boolean mayHaveMoved = view.hasMarks()
+                && !name.line().isEmpty()
+                && !name.isOnlyPlace()
+                && fitting.stream().noneMatch(view::isWanted);
+        return mayHaveMoved
+                ? fitting.stream().flatMap(this::withItsBid).distinct().toList()
+                : fitting;
     }
 
     private boolean has(Word word, String reference) {

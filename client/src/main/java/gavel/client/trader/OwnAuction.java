@@ -157,6 +157,7 @@ final class OwnAuction {
                         .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)
                         .or(() -> unreadListing(view)),
                 unreadEarlier(view),
+                unreadExposure(),
                 trader.writeOnly);
     }
 
@@ -300,6 +301,19 @@ final class OwnAuction {
     private Words words(Digest auction) {
         Words words = trader.stores.of(auction).words();
         return trader.catalogue.hasPosition(auction) ? words.after(trader.catalogue.auction(auction)) : words;
+    }
+
+    private Optional<String> unreadExposure() {
+        return trader.catalogue.admitted().admissions().stream()
+                .filter(other -> trader.keys.find(other.key()).isEmpty())
+                .map(other -> words(other.auction()))
+                .filter(words -> words.hasLimit()
+                        && (words.lastRead().isEmpty()
+                                || !words.holdings().unknown().isEmpty()))
+                .findFirst()
+                .map(words ->
+                        "the account's exposure is not known, since the folder lacks the key that %s takes, so this may exceed the funds"
+                                .formatted(words.terms().orElseThrow().listing().name()));
     }
 
     private Optional<String> unreadEarlier(View view) {

@@ -35,6 +35,9 @@ final class Placing {
             "a book that may yet count has this bid, and both could stand. Set the whole book instead, as with 'gavel bid set'";
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    /** Gives a hash that is no bid's line, so that validators never see it. 4.0.0 goes by the first twin's. */
+    private static final int NO_TWIN = -1;
+
     /** @param deposit empty for any */
     private record Said(Ask amount, long name, Optional<Money> deposit) {}
 
@@ -332,7 +335,8 @@ final class Placing {
                             wishes::get,
                             planner.setting.writeOnly()
                                     ? open
-                                    : open.thenComparing(wish -> view.furtherLine(wish, 0))));
+                                    : open.thenComparing(
+                                            wish -> view.furtherLine(wish, view.hasMarks() ? NO_TWIN : 0))));
         }
 
         private static String besideText(Wish wish, OwnBid other) {
@@ -425,6 +429,7 @@ final class Placing {
             if (wish.reference().isEmpty() && staged.contains(amount)) {
                 planner.mistake(wish.row(), wish.mistake("amount", MAY_BE_IN_A_BOOK));
             }
+            Respellings.mistake(view, wish).ifPresent(mistake -> planner.mistake(wish.row(), mistake));
             if (planner.hasSaid(line)) {
                 planner.mistake(
                         wish.row(),

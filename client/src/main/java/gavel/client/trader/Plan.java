@@ -4,6 +4,7 @@ import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a request would do.
@@ -76,6 +77,12 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
                     beside,
                     slips,
                     why);
+        }
+
+        Step with(Slip slip) {
+            List<Slip> all = Stream.concat(slips.stream(), Stream.of(slip)).toList();
+            return new Step(
+                    action, lot, line, reference, from, latest, amount, quantity, deposit, beside, all, whyLeftOut);
         }
 
         /** @param overrides whether the line has a bid that the new one puts out */

@@ -46,6 +46,7 @@ final class Planner {
      * @param expected for some lots, the only lines that the trader expects to have a bid
      * @param together whether the drafts are one set
      * @param spends whether they may need more of the funds
+     * @param onlyAmountsStopIt whether it would be clean with other amounts
      */
     record Planned(
             List<Step> steps,
@@ -57,7 +58,8 @@ final class Planner {
             Map<String, Set<Line>> expected,
             boolean together,
             boolean spends,
-            Optional<Money> exposure) {
+            Optional<Money> exposure,
+            boolean onlyAmountsStopIt) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
         }
@@ -66,6 +68,7 @@ final class Planner {
     /** A deposit no more than a twentieth above its amount gives the amount away. */
     private static final int TELLING_MARGIN = 20;
 
+    private static final Set<Slip.Kind> OF_AMOUNTS = Set.of(Slip.Kind.RANGE, Slip.Kind.DEPOSIT);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     final Setting setting;
@@ -88,6 +91,10 @@ final class Planner {
 
     private final boolean together;
     private boolean spends;
+
+    /** How often an amount has been found above its deposit or the funds. */
+    private int overBounds;
+
     private Optional<Money> exposure = Optional.empty();
 
     private Planner(Setting setting, Consent consent, boolean together) {
@@ -417,6 +424,7 @@ final class Planner {
         if (setting.terms().hasLimit() || cents <= deposit.cents()) {
             return Optional.empty();
         }
+        overBounds++;
         String cost = ask.quantity().isEmpty()
                 ? ""
                 : " could cost %s, which".formatted(Money.inRange(cents) ? new Money(cents) : "more than " + Money.MAX);
@@ -494,7 +502,14 @@ final class Planner {
                 : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
         Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
-        funds.lack(rise, hasLimit).filter(_ -> needsFunds).ifPresent(lack -> mistake(Optional.empty(), lack));
+        funds.lack(rise, hasLimit).filter(_ -> needsFunds).ifPresent(lack -> {
+            mistake(Optional.empty(), lack);
+            overBounds += hasLimit ? 1 : 0;
+        });
+        setting.unreadExposure()
+                .filter(_ -> spends && needsFunds)
+                .map(why -> slip(Slip.Kind.UNREAD, "exposure", why))
+                .ifPresent(slip -> steps.replaceAll(step -> step.amount().isPresent() ? step.with(slip) : step));
         if (hasLimit && (together || drafts.keySet().containsAll(held.unknown()))) {
             exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));
         }
@@ -525,6 +540,7 @@ final class Planner {
                 expected,
                 together,
                 spends,
-                exposure);
+                exposure,
+                mistakes.size() <= overBounds && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
     }
 }

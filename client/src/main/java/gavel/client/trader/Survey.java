@@ -4,6 +4,7 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Moment;
+import gavel.client.SlowLine;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
@@ -57,12 +58,16 @@ final class Survey {
         }
     }
 
+    static final Duration NO_LIMIT = ChronoUnit.DAYS.getDuration();
+
     private final Trader trader;
     private final Digest auction;
     private @Nullable CompletableFuture<Reading> next;
     private boolean busy;
     private volatile Reading last = Reading.failed("the cluster has not been asked yet");
     private volatile boolean everWhole;
+
+    /** The most entries that one answer has had, of the reads under way. */
     private final AtomicInteger largestPage = new AtomicInteger();
 
     Survey(Trader trader, Digest auction) {
@@ -79,11 +84,6 @@ final class Survey {
         return everWhole;
     }
 
-    /** The most entries that one answer has had, of the reads under way. */
-    int largestPage() {
-        return largestPage.get();
-    }
-
     synchronized CompletableFuture<Reading> start() {
         if (next == null) {
             next = new CompletableFuture<>();
@@ -97,7 +97,24 @@ final class Survey {
 
     /** Waits for as long as it takes. Every question of a read has its own limit. */
     static Reading await(CompletableFuture<Reading> read) {
-        return await(read, ChronoUnit.DAYS.getDuration());
+        return await(read, NO_LIMIT);
+    }
+
+    /** Waits only if an answer has had so many entries. */
+    Reading awaitIfItBrings(int entries, CompletableFuture<Reading> read, Duration patience) {
+        return await(read, largestPage.get() >= entries ? patience : Duration.ZERO);
+    }
+
+    /** The time starts anew while the line holds up an honest validator's answer. */
+    static Reading awaitOnAnyLine(CompletableFuture<Reading> read, Duration patience) {
+        Duration left = patience;
+        while (true) {
+            Reading reading = await(read, left);
+            left = patience.minus(SlowLine.sinceSeen());
+            if (read.isDone() || !left.isPositive() || Thread.currentThread().isInterrupted()) {
+                return reading;
+            }
+        }
     }
 
     static Reading await(CompletableFuture<Reading> read, Duration patience) {

@@ -59,7 +59,7 @@ public record Wish(
     public Wish {
         Names.checkLot(lot);
         Ask.check(quantity);
-        checked(reference);
+        reference = Texts.clean(checked(reference));
         line = BidName.line(line);
     }
 

@@ -14,6 +14,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.bid.Line;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -101,6 +102,23 @@ class BlindToAmountsTest {
                 desk.send(book(41, secret));
             });
         }
+    }
+
+    /** Equal steps could not keep to such a rule, and so would show. */
+    @Test
+    void theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine() {
+        assertThat(LongStream.range(1, 9).mapToObj(BlindToAmountsTest::linesOfACurveFrom))
+                .anyMatch(lines -> !lines.getFirst().equals(Collections.min(lines)));
+    }
+
+    private static List<Line> linesOfACurveFrom(long tens) {
+        PaperAuction paper = new PaperAuction();
+        List<Wish> steps = LongStream.range(10 * tens, 10 * tens + 10)
+                .mapToObj(price -> wish("south", price, ""))
+                .toList();
+        return paper.machine().plan(new Request.Place(steps), Consent.of(Slip.Kind.FURTHER)).drafts().stream()
+                .map(draft -> draft.id().line())
+                .toList();
     }
 
     @Test

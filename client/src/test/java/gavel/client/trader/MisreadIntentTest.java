@@ -4,6 +4,7 @@ import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.wish;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
@@ -40,6 +41,36 @@ class MisreadIntentTest {
         old.machine().send(place(wish("north", 50, "a")));
         old.arrive();
         assertThat(old.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aWithdrawalRowWithOneStepsLineAndAnothersAmountEndsNeither() {
+        main.send(new Request.Book(List.of(wish("north", 30, "").onLine("1"))));
+        main.send(new Request.Book(
+                List.of(wish("north", 40, "").onLine("1"), wish("north", 30, "").onLine("2"))));
+        BidName row = BidName.FILE
+                .read("out.csv", "lot,amount,line\nnorth,30,1".getBytes(UTF_8))
+                .rows()
+                .getFirst();
+        assertThat(main.plan(new Request.Withdraw(List.of(row)), Consent.NONE).mistakes())
+                .hasSize(1);
+
+        main.send(new Request.Withdraw(List.of(row.asking(Optional.of(money(35)), Optional.empty()))));
+        assertThat(auction.standing()).containsExactly("north 30");
+    }
+
+    @Test
+    void aSavedRowWithdrawsItsBidOnAnotherLineAndSaysSo() {
+        main.send(new Request.Book(List.of(
+                wish("north", 30, "a").onLine("1"), wish("north", 20, "b").onLine("2"))));
+        main.send(new Request.Book(List.of(
+                wish("north", 30, "a").onLine("2"), wish("north", 20, "b").onLine("1"))));
+        Request out = new Request.Withdraw(List.of(new BidName("", "north", "a", "1", Optional.of(2L))));
+        assertThat(main.plan(out, Consent.NONE).steps())
+                .extracting(Plan.Step::action)
+                .containsExactly(Plan.Action.WITHDRAW);
+        main.send(out);
+        assertThat(auction.standing()).containsExactly("north 20");
     }
 
     @Test

@@ -161,7 +161,8 @@ class MisreadMarksTest {
                         Map.of(),
                         false,
                         true,
-                        Optional.empty()));
+                        Optional.empty(),
+                        false));
     }
 
     private static Request book(Wish... rows) {

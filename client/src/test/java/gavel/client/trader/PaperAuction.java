@@ -333,6 +333,7 @@ final class PaperAuction {
                             reads),
                     Optional.empty(),
                     Optional.empty(),
+                    Optional.empty(),
                     writeOnly);
         }
 

@@ -483,7 +483,8 @@ class TwoMachinesTest {
                         Map.of(),
                         false,
                         false,
-                        Optional.empty()));
+                        Optional.empty(),
+                        false));
         main.send(withdraw("north"));
         endOfTheft.run();
         main.keys.add(auction.key);
