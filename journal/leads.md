@@ -13,8 +13,5 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 **Traders**
 
 - Unseen books drop a reference and bring it back, and it is then withdrawn in an outage. The bid ends, but its folder went on listing it as `unconfirmed`.
-- After a postponement, TypeScript's new price is another bid, so a withdrawal by the old slot withdraws nothing.
 - 4.0.0's numbered rows may carry into a new listing without marks, where a later file could double them.
-- TypeScript's `lines()` reads every swept book. Java skips no history of `replace --file` or of uncommitted books.
-- Numeric references of 16 digits collide in a workbook, and pandas writes the reference `17` as `17.0`.
 - In `place DE 40x80; withdraw DE; narrow; outage set DE 40x80; replace DE @40x80 20x60; again`, other amounts changed a time by a second. That may be the oracle's doing.
