@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +59,16 @@ class LauncherTest {
         List<String> lines = launcher.start().inputReader().readAllLines();
         assertThat(lines.getFirst()).contains("gavel.cli.Gavel").doesNotContain("1234.56");
         assertThat(lines).anyMatch(variable -> variable.endsWith("=1234.56"));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void javaIsToldWhenABidWasGivenAndNoChildInheritsThat(@TempDir Path home) throws Exception {
+        ProcessBuilder launcher = launcher(home, 25, "echo \"$*\"; env")
+                .command("bash", home.resolve("bin/gavel").toString(), "bid", "replace", "north", "50");
+        assertThat(launcher.start().inputReader().readAllAsString())
+                .containsPattern("-Dgavel.launched=[0-9]")
+                .doesNotContain("GAVEL_LAUNCHED");
     }
 
     @Test

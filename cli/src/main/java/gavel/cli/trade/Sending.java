@@ -36,7 +36,7 @@ abstract class Sending extends TraderAction {
     @Mixin
     private AuctionOption which;
 
-    private final Moment typed = Moment.now();
+    private final Moment typed = Launch.moment(System.getProperty("gavel.launched", ""));
 
     /** The command runs again after a handover, and a pipe can be read only once. */
     private @Nullable Request read;

@@ -1,0 +1,38 @@
+package gavel.cli.trade;
+
+import gavel.client.Moment;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * When the trader gave this command. Java can be held up for any time while it starts, so the launcher notes the machine's uptime
+ * first. The process's own start would not do, since a shell may become its last command.
+ */
+final class Launch {
+    private static final Path UPTIME = Path.of("/proc/uptime");
+    private static final Duration TICK = Duration.ofMillis(10);
+
+    private Launch() {}
+
+    /** It is never too early, and is the present where the launcher could not tell. */
+    static Moment moment(String uptime) {
+        long agoNs = Math.max(0, sinceNs(uptime) - TICK.toNanos());
+        Moment now = Moment.now();
+        return new Moment(now.wallNs() - agoNs, now.stopwatchNs() - agoNs);
+    }
+
+    private static long sinceNs(String uptime) {
+        try {
+            return ns(Files.readString(UPTIME).split(" ", 2)[0]) - ns(uptime);
+        } catch (IOException | NumberFormatException _) {
+            return 0;
+        }
+    }
+
+    private static long ns(String seconds) {
+        return new BigDecimal(seconds).movePointRight(9).longValue();
+    }
+}

@@ -1,0 +1,30 @@
+package gavel.cli.trade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.Moment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class LaunchTest {
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aCommandDatesFromItsLaunch() throws Exception {
+        Moment before = Moment.now();
+        double uptime =
+                Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]);
+        Moment given = Launch.moment(String.valueOf(uptime - 5));
+        assertThat(given.until(before)).isLessThan(Duration.ofMillis(5001));
+        assertThat(given.until(Moment.now())).isGreaterThan(Duration.ofMillis(4980));
+    }
+
+    @Test
+    void orElseFromThePresent() {
+        Moment before = Moment.now();
+        assertThat(before.until(Launch.moment(""))).isGreaterThanOrEqualTo(Duration.ZERO);
+    }
+}
