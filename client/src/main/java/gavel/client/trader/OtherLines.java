@@ -36,7 +36,8 @@ final class OtherLines {
                     if (rows.size() > 1 && !named.contains("")) {
                         unnumbered.add(bid);
                     }
-                } else if (line.equals(Line.FIRST)) {
+                } else if (line.equals(Line.FIRST)
+                        || other.ofPresentBid().stream().anyMatch(Word::isInSet)) {
                     bid.amount.ifPresent(ask -> byAmount.putIfAbsent(ask, line));
                 }
             }
@@ -78,10 +79,9 @@ final class OtherLines {
                                 .formatted(byMark.get(mark), REMEDY)));
     }
 
-    /** A bid that is only re-priced to the amount of line 1 is no slip. */
     Optional<Slip> withItsAmount(Wish wish, LineView own) {
         return Optional.ofNullable(byAmount.get(wish.ask()))
-                .filter(line -> wish.reference().isEmpty() && !(own.isWanted() && line.equals(Line.FIRST)))
+                .filter(_ -> wish.reference().isEmpty())
                 .map(line -> Planner.slip(
                         Slip.Kind.FURTHER,
                         wish.lot() + " " + wish.line() + " " + line,
