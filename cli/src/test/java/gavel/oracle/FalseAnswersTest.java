@@ -113,4 +113,14 @@ class FalseAnswersTest {
                 stands north 40
                 """);
     }
+
+    @Test
+    void aChangeThatAnUnconfirmedWithdrawalMayHaveEndedIsNotListedAsStanding() {
+        check("""
+                main> set north 50
+                other java lost_receipt> withdraw north
+                main late_read> replace north 20
+                other java> list
+                """);
+    }
 }

@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.trader.OwnBid.State;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.LineRules;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.RevealedRow;
@@ -331,8 +332,16 @@ final class LineView {
         } else if (!view.counts(word)) {
             return view.isOpen() && !view.isVoid(word) ? State.WAITING : State.EXCLUDED;
         }
-        boolean sure = word.isProven() && !(word.isUntimed() && view.isOpen());
+        boolean sure = word.isProven() && !(word.isUntimed() && view.isOpen()) && !mayHaveLapsed(word);
         return sure && above.stream().noneMatch(this::isPending) ? State.ACKNOWLEDGED : State.UNCONFIRMED;
+    }
+
+    /** Whether it is a conditional change, and a word with no receipt may have ended its bid before it. */
+    private boolean mayHaveLapsed(Word word) {
+        return word.scope() instanceof Scope.Conditional(long seen, boolean _)
+                && below(word)
+                        .takeWhile(other -> other.precedence.revision() > seen)
+                        .anyMatch(other -> view.counts(other) && isPending(other) && !continues(word, other));
     }
 
     private static boolean meansPutOut(Status status) {
