@@ -108,7 +108,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the last change loses to the one before it", withExceptions = AssertionError.class)
     void aChangeOnASlowLineBeatsAnEarlierOne() {
         check("""
                 other slow_answers> place DE 20x60
@@ -137,6 +136,30 @@ class OrderOfInstructionsTest {
                 other> replace north 50
                 main unread> set north 30 #2
                 stands north 30
+                """);
+    }
+
+    @Test
+    void aSlowReadDatesItsOwnCommandThoughTheClockHasStrayed() {
+        check("""
+                main> place north 50
+                slew
+                other> replace north 20
+                main slow_questions> withdraw north
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is stored in the cancelled listing", withExceptions = AssertionError.class)
+    void aChangeThatHearsLateOfAPostponementRevivesNoBid() {
+        check("""
+                main> set DE 40x80, DE 20x60
+                other> set DE 20x60
+                postpone
+                main java asleep> replace DE 50x90
+                other> withdraw DE
+                stands nothing
                 """);
     }
 }

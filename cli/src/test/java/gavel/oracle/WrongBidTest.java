@@ -492,4 +492,80 @@ class WrongBidTest {
                 stands nothing
                 """);
     }
+
+    @Test
+    void aNewAmountOverridesTheFoldersOwnStoredWithdrawal() {
+        check("""
+                main> place north 90
+                main outage> withdraw north
+                main outage> replace north 50
+                main> resend
+                stands north 50
+                """);
+    }
+
+    @Test
+    void soItDoesByReference() {
+        check("""
+                main> place north 90 a
+                main outage> withdraw north a
+                main outage> replace north 50 a
+                main> resend
+                stands north 50
+                """);
+    }
+
+    @Test
+    void butNotAnotherMachinesWithdrawalBeneathThat() {
+        check("""
+                main> place north 90
+                other> withdraw north
+                main outage> withdraw north
+                main outage> replace north 50
+                main> resend
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aStoredBidIsNoRepeatOfAStepThatTakesItsAmountLater() {
+        check("""
+                main> place DE 30x10
+                main outage> add DE 20x10
+                main outage> replace DE 20x10 #1
+                main> resend
+                stands DE 20x10, DE 20x10
+                """);
+    }
+
+    @Test
+    void norIfAnotherMachineChangesThatStep() {
+        check("""
+                main> place DE 30x10
+                main outage> add DE 20x10
+                other> replace DE 20x10 #1
+                main> resend
+                stands DE 20x10, DE 20x10
+                """);
+    }
+
+    @Test
+    void aNumberedRowDoublesNoStepOfABook() {
+        check("""
+                main> set DE 20x60 #2
+                main> set DE 40x80
+                main> place DE 40x80 #1
+                stands DE 40x80
+                """);
+    }
+
+    @Test
+    void norDoesItOnALineThatHasABid() {
+        check("""
+                main> set DE 30x70
+                main> place DE 20x60 #2
+                main> place DE 30x70 #2
+                stands DE 30x70, DE 20x60
+                """);
+    }
 }

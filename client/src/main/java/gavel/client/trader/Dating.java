@@ -30,7 +30,7 @@ final class Dating {
     private final View view;
     private final Timing timing;
     private final BigInteger freeCents;
-    private final Map<String, Map<Said, Long>> lots = new HashMap<>();
+    private final Map<String, Map<Said, List<Word>>> lots = new HashMap<>();
 
     /** @param freeCents what the account's deposits leave of its funds, which validators can tell too */
     Dating(View view, Timing timing, BigInteger freeCents) {
@@ -68,19 +68,22 @@ final class Dating {
         List<Draft> drafts = new ArrayList<>();
         view.untimed().sorted(Comparator.comparingLong(view::turn)).forEachOrdered(word -> {
             boolean isItsTurn = view.turn(word) <= lastTurns.getOrDefault(word.id.lot(), 0L);
-            if (timing.read()
-                    && isItsTurn
-                    && Instruction.isOpen(view, word)
-                    && drafts.addAll(when(word).map(it -> follow(word, it)).orElse(List.of()))) {
+            if (timing.read() && isItsTurn && drafts.addAll(next(word).orElse(List.of()))) {
                 lastTurns.put(word.id.lot(), view.turn(word));
             }
         });
         return drafts;
     }
 
-    /** If the word's own machine could not tell the time, no read tells more than the first. */
+    private Optional<List<Draft>> next(Word word) {
+        return Instruction.isOpen(view, word)
+                ? when(word).map(it -> follow(word, it))
+                : VoidChange.of(view, word).flatMap(change -> when(word).map(change::withdrawals));
+    }
+
+    /** If the word's machine could not tell the time, no read tells more than the first, unless the word's command still waits. */
     private Optional<Hindsight> when(Word word) {
-        if (isRefuted(word)) {
+        if (isRefuted(word) && !timing.dates(word.origin())) {
             return Optional.of(new Hindsight(0, 0, Hindsight.Grade.ROUGH));
         }
         Optional<Hindsight> when = timing.of(word.origin());
@@ -199,10 +202,13 @@ final class Dating {
                 .map(other -> other.id)
                 .distinct()
                 .count();
-        Map<Said, Long> census = lots.computeIfAbsent(word.id.lot(), this::census);
+        Map<Said, List<Word>> census = lots.computeIfAbsent(word.id.lot(), this::census);
         long lines = view.marks(word.id.lot(), word.reference).stream()
-                .mapToLong(name -> census.getOrDefault(new Said(first.amount, name), 0L))
-                .sum();
+                .flatMap(name -> census.getOrDefault(new Said(first.amount, name), List.of()).stream())
+                .filter(other -> other.id.equals(word.id) || !isLaterChoice(other, first))
+                .map(other -> other.id)
+                .distinct()
+                .count();
         return (twins > 0 && lines - joined > twins)
                 || view.ofBid(word)
                         .filter(other -> !other.id.equals(word.id) && !(view.hasMarks() && other.mark == word.mark))
@@ -211,13 +217,18 @@ final class Dating {
                                 && !other.hasOriginOf(word));
     }
 
-    /** How many of the lot's lines have ever had some words. */
-    private Map<Said, Long> census(String lot) {
+    /** Whether the trader gave another bid these words only afterwards. Another machine's new bid may be a repeat even then. */
+    private boolean isLaterChoice(Word other, Word first) {
+        return view.turn(other) > view.turn(first)
+                || (other.precedence.revision() > Instruction.estimate(first).orElse(Long.MAX_VALUE)
+                        && !view.line(other.id).ofBidUpTo(other).getLast().hasWordsOf(other));
+    }
+
+    /** All that has been said on the lot, by its words. */
+    private Map<Said, List<Word>> census(String lot) {
         return view.on(lot).stream()
-                .flatMap(line -> line.own()
-                        .map(word -> new Said(word.amount, word.name()))
-                        .distinct())
-                .collect(Collectors.groupingBy(said -> said, Collectors.counting()));
+                .flatMap(LineView::own)
+                .collect(Collectors.groupingBy(word -> new Said(word.amount, word.name())));
     }
 
     /** A change that kept its bid's deposit follows an unseen lowering of that if what this freed is spent, whatever its amount. */

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class Renewal {
     private Renewal() {}
 
-    /** Each name of a change is held to the line that it found, since a lot alone may mean another line by now. */
+    /** A lot alone may mean another line by now, so it is held to the one that it found. A reference follows its bid. */
     static Request pinned(Request request, Outcome first) {
         return switch (request) {
             case Request.Replace(List<Repricing> rows) ->
@@ -56,6 +56,9 @@ final class Renewal {
     }
 
     private static Outcome.Row merged(Outcome.Row first, Outcome.Row second) {
+        if (second.verdict() == Verdict.LEFT_OUT) {
+            return second;
+        }
         return second.step().action() == Action.PASS_OVER && first.step().action() != Action.PASS_OVER
                 ? new Outcome.Row(first.step(), Verdict.OVERRIDDEN, second.bid(), Optional.of(Verdicts.OVERRIDDEN))
                 : new Outcome.Row(first.step(), second.verdict(), second.bid(), second.why());
@@ -73,6 +76,9 @@ final class Renewal {
     }
 
     private static BidName pinned(BidName name, Step step) {
-        return new BidName(name.which(), step.lot(), name.reference(), step.line(), name.row());
+        boolean isReference = !name.reference().isEmpty()
+                || (!step.reference().isEmpty() && name.which().equals(step.reference()));
+        return new BidName(
+                name.which(), step.lot(), name.reference(), isReference ? name.line() : step.line(), name.row());
     }
 }

@@ -107,6 +107,11 @@ final class Timing {
         return dated;
     }
 
+    /** Whether it is dated, and is the request that such words come from. */
+    boolean dates(Origin origin) {
+        return dated && given.equals(origin.given());
+    }
+
     /** Whether it is dated, or a stopwatch has run since an earlier reading. */
     boolean timed() {
         return timed;
@@ -126,7 +131,9 @@ final class Timing {
         Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
         // The wall clock may have been set on one side of the word, and the other then shows that the stopwatch is this
         // one.
-        if (given.until(other).isPositive() && (given.runsTo(other) || other.runsTo(now))) {
+        if (given.until(other).isPositive()
+                && !other.until(now).isNegative()
+                && (given.runsTo(other) || other.runsTo(now))) {
             return Order.LATER;
         } else if (other.runsTo(given)) {
             return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0
@@ -144,7 +151,7 @@ final class Timing {
 
     /** When a word that lacks its date was given, as far as the readings since this request can tell. The word must not be newer. */
     Optional<Hindsight> of(Origin origin) {
-        if (isDated() && given.equals(origin.given())) {
+        if (dates(origin)) {
             return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
         }
         return since.stream()

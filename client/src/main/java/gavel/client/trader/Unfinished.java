@@ -21,10 +21,13 @@ record Unfinished(View view) {
                 .flatMap(view::wideWithdrawals)
                 .filter(word -> view.turn(word) > 0 && !view.isVoid(word))
                 .filter(word -> !word.sweeps() && !word.isUntimed() && !view.hasHeir(word));
-        return Stream.concat(undated(), dated)
+        Stream<String> ambiguous = Stream.concat(undated(), dated)
                 .filter(word -> view.isOpen() && fate(word) == Instruction.Fate.AMBIGUOUS)
-                .map(word -> told(word, AMBIGUOUS))
-                .distinct();
+                .map(word -> told(word, AMBIGUOUS));
+        Stream<String> inVain = view.untimed()
+                .flatMap(word ->
+                        VoidChange.of(view, word).flatMap(VoidChange::whyInVain).map(why -> told(word, why)).stream());
+        return Stream.concat(ambiguous, inVain).distinct();
     }
 
     private Stream<Word> undated() {

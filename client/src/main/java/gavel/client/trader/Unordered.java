@@ -42,7 +42,8 @@ record Unordered(View view) {
                 .flatMap(words -> words);
     }
 
-    private boolean mayBeLater(Word own, Word bid) {
+    /** Whether the word has no time, and no read since shows that the bid came after it. */
+    boolean mayBeLater(Word own, Word bid) {
         return own.origin().unread().filter(unread -> !unread.hasEstimate()).isPresent()
                 && view.listings().stream()
                         .flatMap(Words::readTimes)

@@ -203,4 +203,11 @@ class OrderTest {
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
     }
+
+    @Test
+    void clocksThatBothGoBackLockNoBid() {
+        main.gained = Duration.ofMinutes(-50);
+        main.send(replace("a", 50));
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
 }
