@@ -151,7 +151,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it is stored in the cancelled listing", withExceptions = AssertionError.class)
     void aChangeThatHearsLateOfAPostponementRevivesNoBid() {
         check("""
                 main> set DE 40x80, DE 20x60

@@ -44,15 +44,16 @@ final class Command {
                     .toList());
         }
 
-        /** The folder's single words that have been given above its own since. */
-        List<Word> laterOwnWords() {
-            List<Word> own = lastSeals();
-            return auction.look(view -> own.stream()
+        /** The folder's single words that have been given above its own since, and are to be sent. */
+        List<Word> laterOwnWords(View view) {
+            return sealed.stream()
+                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
                     .flatMap(word -> view.line(word.id).above(word))
-                    .filter(word -> word.isOwn() && word.witness().equals(word))
-                    .filter(word -> view.counts(word) && !word.hasFailed() && !word.isHeldBack())
+                    .map(Word::source)
+                    .filter(word -> !word.isInSet() && view.counts(word) && !word.isHeldBack())
+                    .filter(word -> view.line(word.id).awaits(word))
                     .distinct()
-                    .toList());
+                    .toList();
         }
 
         /** Its words as they were last sealed, but for those that cannot go yet. */
@@ -73,9 +74,6 @@ final class Command {
 
     /** Stands in once the caller has gone. Its words are then dated as any that were stored. */
     private final Caller nobody = Caller.direct(Moment.now());
-
-    /** Whether its latest plan had its date. */
-    private volatile boolean wasDated;
 
     Command(Caller caller, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
@@ -102,6 +100,9 @@ final class Command {
         Stored stored = store(read.auction(), request, reading);
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = awaitUnlessInOutage(read);
+            if (!route(read.auction(), request).equals(read.auction())) {
+                return send(read.auction(), request);
+            }
             requireReady(read.auction(), request, reading);
             if (stored.planned().onlyAmountsStopIt()) {
                 throw stoppedByItsAmounts(read.auction(), request, reading);
@@ -172,7 +173,7 @@ final class Command {
         if (stored.planned().together()) {
             Moment sent = Moment.now();
             Outcome outcome = new Committing(stored, progress, patience).deliver(request);
-            return wasDated ? outcome : dateBook(stored, request, outcome, sent);
+            return stored.planned().dated() ? outcome : dateBook(stored, request, outcome, sent);
         }
         if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
             dateOnceRead(stored, read.answer());
@@ -260,7 +261,7 @@ final class Command {
             Caller found = caller.found(patience);
             Stored second =
                     found.is(Caller.Presence.WAITS) ? store(auction, book, auction.survey.last(), found) : first;
-            if (wasDated && second.planned().isClean()) {
+            if (second.planned().dated() && second.planned().isClean()) {
                 // The first steps say what the trader changed.
                 boolean stood = undated.rows().stream().allMatch(row -> row.verdict() == Outcome.Verdict.DONE);
                 Stored told = new Stored(auction, (stood ? first : second).planned(), second.sealed(), second.commit());
@@ -321,9 +322,7 @@ final class Command {
 
     /** A name that finds no bid may be that of an earlier book's. */
     private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
-        Setting setting = auction.setting(reading, found);
-        wasDated = setting.timing().isDated();
-        Planner.Planned planned = Planner.plan(setting, request, consent);
+        Planner.Planned planned = Planner.plan(auction.setting(reading, found), request, consent);
         boolean missed = isChange(request)
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
@@ -389,11 +388,12 @@ final class Command {
         Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);
         Outcome outcome = judge(request, stored, reading);
         if (reading.shortfall().isPresent()
-                || outcome.rows().stream().noneMatch(row -> row.why().equals(Optional.of(Verdicts.CONTESTED)))) {
+                || outcome.rows().stream().noneMatch(row -> row.verdict() == Outcome.Verdict.UNCONFIRMED)
+                || auction.look(stored::laterOwnWords).isEmpty()) {
             return outcome;
         }
         // Another thread's later word is on its way, and its receipt settles this one too.
-        auction.sender.send(stored.laterOwnWords(), Progress.NONE, patience);
+        auction.sender.send(auction.store.write(() -> stored.laterOwnWords(auction.view())), Progress.NONE, patience);
         return judge(request, stored, reading);
     }
 

@@ -45,6 +45,7 @@ final class Planner {
      * @param said the lines whose drafts are new instructions. The other drafts are copies
      * @param expected for some lots, the only lines that the trader expects to have a bid
      * @param together whether the drafts are one set
+     * @param dated whether the request had the validators' time
      * @param spends whether they may need more of the funds
      * @param onlyAmountsStopIt whether it would be clean with other amounts
      */
@@ -57,6 +58,7 @@ final class Planner {
             Set<LineId> said,
             Map<String, Set<Line>> expected,
             boolean together,
+            boolean dated,
             boolean spends,
             Optional<Money> exposure,
             boolean onlyAmountsStopIt) {
@@ -539,6 +541,7 @@ final class Planner {
                 said,
                 expected,
                 together,
+                setting.timing().isDated(),
                 spends,
                 exposure,
                 mistakes.size() <= overBounds && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));

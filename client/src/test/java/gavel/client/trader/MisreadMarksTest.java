@@ -160,6 +160,7 @@ class MisreadMarksTest {
                         Set.of(),
                         Map.of(),
                         false,
+                        false,
                         true,
                         Optional.empty(),
                         false));

@@ -483,6 +483,7 @@ class TwoMachinesTest {
                         Map.of(),
                         false,
                         false,
+                        false,
                         Optional.empty(),
                         false));
         main.send(withdraw("north"));
