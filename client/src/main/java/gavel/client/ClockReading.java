@@ -23,9 +23,9 @@ final class ClockReading {
             return clockNs + now.stopwatchNs() - answeredNs;
         }
 
-        /** Whether this machine's clock, as it read when the question was asked, agrees with the answer. */
-        boolean bearsOut(Moment asked) {
-            return leastNs(asked) - SLOW.toNanos() <= asked.wallNs() && asked.wallNs() <= clockNs + SLOW.toNanos();
+        /** Whether this machine's clock agreed with the answer, which may be to a much later try. */
+        boolean bearsOut(Moment then) {
+            return leastNs(then) - SLOW.toNanos() <= then.wallNs() && then.wallNs() <= leastNs(then) + SLOW.toNanos();
         }
 
         long mostNs(Moment now) {

@@ -15,6 +15,15 @@ class ClockReadingTest {
     private static final long WALL = 500;
 
     @Test
+    void anAnswerThatCameLateBearsOutOnlyAClockThatIsRight() {
+        long secondNs = 1_000_000_000;
+        var answer = new ClockReading.Sample(1, 104 * secondNs, 0, 4 * secondNs);
+        assertThat(answer.bearsOut(new Moment(100 * secondNs, 0))).isTrue();
+        assertThat(answer.bearsOut(new Moment(104 * secondNs, 0))).isFalse();
+        assertThat(answer.bearsOut(new Moment(96 * secondNs, 0))).isFalse();
+    }
+
+    @Test
     void theTimeIsTheSecondHighestPlusTheStopwatchSinceTheAnswer() {
         assertThat(reading(9_000, 9_001, 99_999).passedNs(at(WALL + 12, 12))).isEqualTo(ns(9_011));
         assertThat(reading(1, 9_001, 9_000).passedNs(at(WALL + 12, 12))).isEqualTo(ns(9_010));
