@@ -24,19 +24,23 @@ final class UrgentOrders {
 
     private final Store store;
     private final Ledger ledger;
+    private final List<Order> stored = new ArrayList<>();
+
+    /** Those of them that would take effect now. */
     private final List<Order> held = new ArrayList<>();
 
     UrgentOrders(Store store, Ledger ledger) {
         this.store = store;
         this.ledger = ledger;
-        STORED.scan(store, held::add);
+        STORED.scan(store, stored::add);
         dropSpent();
     }
 
     /** Holds a verified command if it is an urgent order that would take effect, and no repeat of one that is held. */
     void offer(Command command) {
-        if (command instanceof Order order && held.size() < MAX_HELD && takesEffect(order) && !covers(order)) {
+        if (command instanceof Order order && stored.size() < MAX_HELD && takesEffect(order) && !covers(order)) {
             held.add(order);
+            stored.add(order);
             STORED.put(store, order, order.subject());
         }
     }
@@ -82,9 +86,12 @@ final class UrgentOrders {
 
     /** Forgets those that are logged, or can no longer take effect. */
     void dropSpent() {
-        for (Order order : all()) {
-            if (!takesEffect(order)) {
-                held.remove(order);
+        held.clear();
+        for (Order order : List.copyOf(stored)) {
+            if (takesEffect(order)) {
+                held.add(order);
+            } else if (!mayYetTakeEffect(order)) {
+                stored.remove(order);
                 STORED.delete(store, order.subject());
                 // Releases up to 3.0.0 stored a cancellation under its auction.
                 if (order.instruction() instanceof Instruction.Cancel cancel) {
@@ -126,6 +133,11 @@ final class UrgentOrders {
                         .filter(other -> other.instruction() instanceof Instruction.Cancel cancel
                                 && cancel.auction().equals(lots.auction()))
                         .isPresent();
+    }
+
+    /** While this process is behind the order's signer, a readmission that it lacks can make the order seem a repeat. */
+    private boolean mayYetTakeEffect(Order order) {
+        return !order.isRetired() && ledger.wants(order) && ledger.height() < height(order);
     }
 
     private boolean takesEffect(Order order) {

@@ -56,6 +56,27 @@ class HeldBarsTest {
     }
 
     @Test
+    void aHolderThatIsBehindKeepsItThroughAnEarlierSuspension() {
+        Instruction suspend = new Instruction.Suspend("alice", true);
+        net.kill(7, 0);
+        var _ = order(signed(CLOSE_NS - 3, HEIGHT, suspend));
+        var _ = order(signed(CLOSE_NS - 2, HEIGHT + 1, new Instruction.Suspend("alice", false)));
+        Order again = signed(CLOSE_NS - 1, HEIGHT + 2, suspend);
+        net.lose = _ -> true;
+        net.start(7);
+        assertThat(hold(again, 7)).containsOnly(true);
+
+        net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
+        net.msUntil(() -> net.log(7).ledger().height() == HEIGHT + 2);
+        net.runMs(100);
+        net.kill(7, 0);
+        net.lose = _ -> false;
+        net.start(7);
+        net.runMs(2_000);
+        assertThat(net.log(1).ledger().decided(again)).isPresent();
+    }
+
+    @Test
     void threeHoldersStopLeadersThatNeverHearOfIt() {
         net.lose = packet -> packet.message() instanceof LogMessage.Submit(Order _);
         assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
