@@ -41,6 +41,9 @@ public final class Refill {
     /** How many of the ended auctions, from the first on, need no look at a start. */
     public static final Table<Integer> CHECKED = new Table<>("refill-checked", Integer.class);
 
+    /** By the height of its end, each auction that was left to the archives, until the peers have been asked for its winners. */
+    private static final Table<Digest> WINNERS_OWED = new Table<>("winners-owed", Digest.class);
+
     /** The work on one auction. */
     private static final class Turn {
         final Ended ended;
@@ -70,6 +73,8 @@ public final class Refill {
     // Between them, these hold each settled auction once at most.
     private final List<Ended> lingering = new ArrayList<>();
     private final Deque<Ended> lacking = new ArrayDeque<>();
+    private final List<Digest> unsought = new ArrayList<>();
+    private boolean seeking;
     private @Nullable Turn turn;
 
     private int seen;
@@ -95,6 +100,8 @@ public final class Refill {
         this.holes = new HoleSearch(self, log, this::examineAgain);
         this.checked = CHECKED.get(self.store()).orElse(0);
         this.seen = checked;
+        WINNERS_OWED.scan(self.store(), unsought::add);
+        unsought.removeIf(auction -> !isArchived(auction));
     }
 
     /** Whether the store has all of a settled auction: batches, opening, result and rows. */
@@ -122,6 +129,7 @@ public final class Refill {
         }
         lingering.stream().filter(this::isGone).forEach(this::examine);
         lingering.removeIf(this::isGone);
+        seekWinners();
     }
 
     /** Called a few times a second. */
@@ -133,6 +141,10 @@ public final class Refill {
         } else if (self.active()) {
             begin();
             holes.tick();
+        }
+        if (seeking && copier.isIdle()) {
+            seeking = false;
+            WINNERS_OWED.delete(self.store());
         }
         if (checked < seen && lingering.isEmpty() && isIdle()) {
             checked = seen;
@@ -301,13 +313,22 @@ public final class Refill {
     }
 
     private void leaveToArchives(Turn current) {
-        Archived.TABLE.put(self.store(), true, current.ended.id());
-        copier.forgoRows(current.ended.id());
-        // A peer on 4.0.0 has no such rows, and would not say so.
-        if (log.ledger().rules() != Edition.V4) {
-            copier.seekWinners(current.ended.id());
-        }
+        Digest auction = current.ended.id();
+        WINNERS_OWED.put(self.store(), auction, current.ended.endedAt());
+        Archived.TABLE.put(self.store(), true, auction);
+        copier.forgoRows(auction);
+        unsought.add(auction);
+        seekWinners();
         end(current);
+    }
+
+    /** A peer on 4.0.0 has no such rows, and would not say so. */
+    private void seekWinners() {
+        if (!unsought.isEmpty() && log.ledger().rules() != Edition.V4) {
+            unsought.forEach(copier::seekWinners);
+            unsought.clear();
+            seeking = true;
+        }
     }
 
     private void end(Turn current) {

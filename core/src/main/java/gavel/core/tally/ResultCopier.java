@@ -41,14 +41,17 @@ public final class ResultCopier {
         record Pages(Digest auction, int lot, int number) implements Part {}
     }
 
+    private enum Need {
+        ROWS,
+        /** Rows that name winners, if a peer has them. */
+        WINNERS,
+        RESULT
+    }
+
     private static final class Copy {
         final Digest auction;
 
-        /** Whether the result alone will do. */
-        boolean rowless;
-
-        /** Whether it asks each peer for rows that name winners, all the same. */
-        boolean seeksWinners;
+        Need need = Need.ROWS;
 
         /** Null before the first question, and while a reply is being stored. */
         @Nullable
@@ -98,15 +101,18 @@ public final class ResultCopier {
     /** Settles for the result of a wanted auction, because its rows are in archives. */
     public void forgoRows(Digest auction) {
         Copy copy = wanted.get(auction);
-        if (copy != null) {
-            copy.rowless = true;
+        if (copy != null && copy.need == Need.ROWS) {
+            copy.need = Need.RESULT;
         }
     }
 
-    /** For an auction that has just been left to the archives. Peers may still have the rows that name its winners. */
+    /** For an auction that has been left to the archives. Peers may still have the rows that name its winners. */
     public void seekWinners(Digest auction) {
-        Optional.ofNullable(wanted.get(auction))
-                .ifPresentOrElse(copy -> copy.seeksWinners = true, () -> serveWinners(auction));
+        if (wanted.containsKey(auction) || !Results.isStored(self.store(), auction)) {
+            wanted.computeIfAbsent(auction, Copy::new).need = Need.WINNERS;
+        } else {
+            serveWinners(auction);
+        }
     }
 
     private void serveWinners(Digest auction) {
@@ -119,7 +125,7 @@ public final class ResultCopier {
     /** The auction whose rows every peer has just been asked for in vain, if there is one. */
     public Optional<Digest> starved() {
         return current()
-                .filter(copy -> copy.asking instanceof Part.Pages && !copy.rowless)
+                .filter(copy -> copy.asking instanceof Part.Pages && copy.need == Need.ROWS)
                 .filter(copy -> misses(copy) >= self.cluster().size() - 1)
                 .map(copy -> copy.auction);
     }
@@ -185,7 +191,7 @@ public final class ResultCopier {
                 return;
             }
             wanted.remove(copy.auction);
-            if (copy.seeksWinners) {
+            if (copy.need == Need.WINNERS) {
                 serveWinners(copy.auction);
             }
             results.announce(copy.auction);
@@ -201,17 +207,19 @@ public final class ResultCopier {
         if (results.published(copy.auction).isEmpty()) {
             return Optional.of(new Part.TheResult(copy.auction));
         }
-        boolean forgoes = copy.rowless
-                && (!copy.seeksWinners
-                        || !namesWinnersInRows(copy.auction)
-                        || misses(copy)
-                                >= Math.max(
-                                                self.cluster().quorum(),
-                                                self.liveness().living().size())
-                                        - 1);
+        boolean forgoes = switch (copy.need) {
+            case ROWS -> false;
+            case WINNERS -> !namesWinnersInRows(copy.auction) || hasAskedAll(copy);
+            case RESULT -> true;
+        };
         return forgoes || results.hasSignedRows(copy.auction)
                 ? Optional.empty()
                 : Optional.of(new Part.Pages(copy.auction, copy.nextLot, copy.nextNumber));
+    }
+
+    private boolean hasAskedAll(Copy copy) {
+        int living = self.liveness().living().size();
+        return misses(copy) >= Math.max(self.cluster().quorum(), living) - 1;
     }
 
     private boolean namesWinnersInRows(Digest auction) {
@@ -234,7 +242,7 @@ public final class ResultCopier {
 
     private void onPages(Peer from, Digest auction, List<ProvedPage> pages) {
         Copy copy = wanted.get(auction);
-        if (copy != null && copy.seeksWinners && pages.isEmpty()) {
+        if (copy != null && copy.need == Need.WINNERS && pages.isEmpty()) {
             fetcher.refused(new Part.Pages(auction, copy.nextLot, copy.nextNumber), from);
             advance();
         }

@@ -119,13 +119,7 @@ class RefillTest {
 
     @Test
     void winnersThatNoPeerHasAreGivenUpWithoutAWaitForEach() {
-        storeTheResult(new LotResult(
-                "cable",
-                Optional.empty(),
-                Optional.empty(),
-                0,
-                Optional.of(LotResult.Cleared.NOTHING),
-                Optional.empty()));
+        storeADivisibleLotsResult();
         Self self = KEYS.self(21, host);
         ResultCopier copier = new ResultCopier(self, new Results(self));
         copier.want(AUCTION);
@@ -138,6 +132,33 @@ class RefillTest {
             self.others().forEach(peer -> copier.onMessage(peer, new ResultMessage.GivesPages(AUCTION, List.of())));
         }
         assertThat(copier.isIdle()).isTrue();
+    }
+
+    @Test
+    void aRestartDoesNotEndTheSearchForThem() {
+        storeADivisibleLotsResult();
+        runWhileTheySayArchived(13, 1);
+        assertThat(isLeftToArchives()).isTrue();
+
+        startAfterASettlement();
+        runWhileTheySayArchived(13, 1);
+        assertThat(refill.isIdle()).isFalse();
+        runWhileTheySayArchived(13, 30);
+        assertThat(refill.isIdle()).isTrue();
+
+        startAfterASettlement();
+        runWhileTheySayArchived(13, 1);
+        assertThat(refill.isIdle()).as("idle, once all were asked").isTrue();
+    }
+
+    private void storeADivisibleLotsResult() {
+        storeTheResult(new LotResult(
+                "cable",
+                Optional.empty(),
+                Optional.empty(),
+                0,
+                Optional.of(LotResult.Cleared.NOTHING),
+                Optional.empty()));
     }
 
     private void storeTheOpening() {
