@@ -118,6 +118,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The standard day with links](standard-day-with-links.md) | less processor time than 3.0.0, and a worse rush on one machine |
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
 | [The test suite's time](test-suite-time.md) | how the tests are spread over the cores |
+| [Contradictions](contradictions.md) | where the manuals of 4.0.0 disagreed, and how each was settled |
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Checks, each by a model that wrote none of the code** | |

@@ -11,4 +11,4 @@ An account keeps a 64th of its own part for each auction, so that its bids for n
 
 **Cost.** Large traders' bids for later days now come out of the same quarter as today's.
 
-**Tests.** `RoomTest.soDoGreedyAccountsThatBidInEightAuctions` and the case after it.
+**Tests.** `RoomTest.anAccountGetsItsRoomBackWhenItsAuctionEnds` and the case after it. The one with eight auctions went when the rule for room changed, and [the script](../old-bug-scripts.md) still passes.
