@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -91,6 +93,9 @@ final class Inquiry<T> {
 
         /** When it began, or last had an honest validator's reply arriving. */
         long freshNs = System.nanoTime();
+
+        /** Those in flight whose replies are here and being checked. They are not overdue. */
+        final Set<Integer> inHand = ConcurrentHashMap.newKeySet();
 
         int overdue;
         int heard;
@@ -245,7 +250,7 @@ final class Inquiry<T> {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
         } else {
             timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
-                round.overdue = round.flying.size();
+                round.overdue = round.flying.size() - round.inHand.size();
                 widenIfLate();
                 advance();
             });
@@ -263,6 +268,7 @@ final class Inquiry<T> {
         asked.flying.add(validator);
         var _ = links.to(validator)
                 .call(call)
+                .whenComplete((_, _) -> asked.inHand.add(validator))
                 .thenApplyAsync(reply -> weigh(asked, validator, reply))
                 .exceptionally(error -> () -> trouble =
                         "validator " + validator + ": " + Futures.cause(error).getMessage())
@@ -270,6 +276,7 @@ final class Inquiry<T> {
                         count -> {
                             count.run();
                             asked.flying.remove(Integer.valueOf(validator));
+                            asked.inHand.remove(validator);
                             asked.overdue = Math.min(asked.overdue, asked.flying.size());
                             if (asked.equals(round)) {
                                 advance();

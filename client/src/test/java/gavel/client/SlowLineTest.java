@@ -3,6 +3,7 @@ package gavel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.net.Call;
 import gavel.client.net.Frames;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
@@ -60,6 +61,22 @@ class SlowLineTest extends OnScriptedCluster {
 
         var _ = listing(network.client()).join();
         assertThat(servers.validatorsAsked()).hasSize(1);
+    }
+
+    @Test
+    void nobodyElseIsAskedWhileAReplyIsBeingChecked() {
+        servers.script = asked -> asked.send(200, new byte[1]);
+
+        int askedMeanwhile = new Inquiry<>(network.client(), 0, Call.get(Urls.listing(Digest.ZERO)), _ -> {
+                    outlastThePatience();
+                    int before = servers.validatorsAsked().size();
+                    outlastThePatience();
+                    return servers.validatorsAsked().size() - before;
+                })
+                .proven()
+                .join();
+
+        assertThat(askedMeanwhile).isZero();
     }
 
     @Test
@@ -130,6 +147,12 @@ class SlowLineTest extends OnScriptedCluster {
 
     private CompletableFuture<Listing> listing(Client client) {
         return client.reader().listing(LISTING.id(servers.cluster));
+    }
+
+    private static void outlastThePatience() {
+        new CompletableFuture<Void>()
+                .completeOnTimeout(null, 3 * Inquiry.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Sends ten bytes a second, until it is time for the {@code rest}. */
