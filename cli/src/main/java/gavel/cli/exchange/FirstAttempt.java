@@ -1,6 +1,6 @@
 package gavel.cli.exchange;
 
-import gavel.client.Times;
+import gavel.client.Moment;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
@@ -20,9 +20,12 @@ final class FirstAttempt {
     /** Every attempt is kept, since a readmission on another machine may end the earlier ones. */
     record Given(List<Attempt> attempts) {}
 
-    record Attempt(Digest cluster, long timeNs) {
+    record Attempt(Digest cluster, Moment at) {
+        /** The wall clock may have been corrected since. The stopwatch counts too little only after a sleep or a restart. */
         long ageNs() {
-            return Math.max(0, Times.nowNs() - timeNs);
+            Moment now = Moment.now();
+            long countedNs = Math.max(0, at.until(now).toNanos());
+            return Math.max(countedNs, now.wallNs() - at.wallNs());
         }
     }
 
@@ -35,7 +38,7 @@ final class FirstAttempt {
     FirstAttempt(Path file, Digest cluster, Consumer<String> tell) {
         this.file = file;
         this.tell = tell;
-        attempts.add(new Attempt(cluster, Times.nowNs()));
+        attempts.add(new Attempt(cluster, Moment.now()));
         recallAndKeep();
     }
 

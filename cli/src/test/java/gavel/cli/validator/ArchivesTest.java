@@ -15,6 +15,7 @@ import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,6 +103,16 @@ class ArchivesTest {
                     .isEqualTo(file);
         }
         assertThat(keysIn(file)).isEqualTo(keys);
+    }
+
+    @Test
+    void aProcessThatHasRecoveredDeletesADamagedStoreWhoseRoomItNeeds() throws Exception {
+        Path damaged = Files.createDirectory(store.resolveSibling("epoch-1.damaged-1"));
+        try (var sparse = new RandomAccessFile(damaged.resolve("1.sst").toFile(), "rw")) {
+            sparse.setLength(2 * Files.getFileStore(damaged).getUsableSpace());
+        }
+        admin.start(CONFIGS);
+        eventually(() -> assertThat(damaged).doesNotExist());
     }
 
     @Test
