@@ -13,3 +13,4 @@
 **Cost.** On such a disk, nothing is left to examine afterwards. The new store needs some megabytes until recovery has ended.
 
 **Test.** `StoreTest.aDamagedStoreRefillsInLittleMoreThanTheRoomThatItHad`. It now states the free room, and also checks that a roomy disk keeps both.
+`ArchivesTest` has a process do it.

@@ -112,6 +112,22 @@ With seven, two spares are everyone, so only the first change could have shown. 
 | before | 1,631; 1,248; 1,303 | 17.8; 2.4; 4.1 | 184; 0; 0 |
 | after | 1,470; 1,273 | 17.8; 5.3 | 34; 0 |
 
+## What the event loops could save
+
+The marked test has a bid wait on its event loop behind reads. To see what putting those off would gain, four cold validators were profiled by processor time, with every account reading
+(`--validators 4 --threshold 3 --scale 0.02 --seconds 30 --seed 8201 --reading-programs 100`). Other work shared their four cores. They missed 2,552 bids, and the last safe moment was 1,150 ms before the close.
+
+| of 6,422 samples, from the processes' start | |
+| --- | --- |
+| the reading thread | 502 |
+| the bids' loops: sockets, TLS and frames | 234 |
+| the same: routing any request | 79 |
+| the same: the bids' route | 51 |
+| the same: the reads' route | 42 |
+
+A loop knows a read only once it has decrypted it. So it could put off under 2% of the work, which would pass the test and save few bids. That was not built.
+Nor can reads get less: 98% of those before a bid already had no quorum, and a real trader's new bid waits for that read. On full cores either choice costs somebody's bid.
+
 ## What is left
 
 - **On a full machine, reads still cost some bids of the last 650 ms.** In the run with programs, making the reads took up to 4 of the 32 cores. Their packets

@@ -51,4 +51,8 @@ Meanwhile a restarted process may propose a copy of an old entry that it has not
 **Liars who take turns** were run on real processes for the first time, with that scheme made a lie in a scratch build. With 3 of 10, results came after 5.5 s,
 and after 7.3 s with the honest seven slowed to 15%. That day had 6,000 bids. One of 75,000, which was more than its ten cold validators could take on six cores, had results after 18.3 s and missed 1,142 bids. It had no control, and no full shard has been run so.
 
-**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`, `LateIndexTest` and `RestartTest.aRestartedValidatorDoesNotStoreItsCombinationsAgain`. Expected to fail: `LastMomentsTest.aStartDoesNotWaitForTheStoredEntriesToBeRead`.
+**No start can do without the older entries.** The result has a row for each, which needs its bytes and its amount, and no amount exists before the close. A validator may take the word of 7 for amounts, but if all have restarted, some must read and open every entry.
+So the time grows with the bids and shrinks with the cores in any design. Only its factor is open: [a free checkpoint of the tables](../restarts.md) would save 14 s of a full shard's 30.
+In one more run, four validators with 60,000 bids restarted on four cores that other work shared. The result took 28 s, half of it to start the JVMs, and in no second were the cores over 2% idle.
+
+**Tests.** `VouchersTest.afterARestartItChecksOnlyWhatItHadNotFoundGood`, `LateIndexTest` and `RestartTest.aRestartedValidatorDoesNotStoreItsCombinationsAgain`. Expected to fail: `HeaderIndexTest.aStartNeverNeedsTheOlderEntries`.

@@ -17,6 +17,9 @@ may share just one honest validator with them, so a claim that one peer names ca
 true certificates as their lane has batches. Writing off what 13 of all 20 peers lack does not help: a claim that two honest peers hold has only 12 that lack it, and seven such pairs hold 336.
 To be ready without the claims would let a bid rank later than its receipt says.
 
+Voters could instead deny liars the certificates, by voting for no more than 48 unrecorded batches of one owner. That was not built. An honest lane may have 64 in flight, and a kill leaves those unrecorded for good,
+so one crash in a rush could shut a validator's lanes until the close. That would cost bids, and this bug costs none.
+
 What would end it is a record that an honest validator can write for another's lane. A batch's stamp would then depend on every lane's headers, in the tally and in every audit.
 
 **Test.** `InheritanceTest.moreClaimsThanItHasRoomForDoNotKeepItUnready` is expected to fail.
