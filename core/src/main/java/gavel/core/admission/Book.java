@@ -118,7 +118,7 @@ public final class Book implements DepositCounter {
         this.hasMarks = LotHistory.hasMarks(rules);
         this.marks = new Marks(lines, salt, overflow);
         this.floors = new Floors(lines, walks, this::cover);
-        this.conditions = new Conditions(lines, floors, marks, salt, overflow);
+        this.conditions = new Conditions(lines, floors, marks, hasMarks, salt, overflow);
     }
 
     @Override
@@ -257,10 +257,21 @@ public final class Book implements DepositCounter {
                     && (mayHaveABid(line, mark, precedence.revision())
                             || mayHaveABid(marks.line(mark), mark, precedence.revision()));
         }
+        if (!mayShowABid(line) || !rises(line, precedence)) {
+            return false;
+        }
         long depositCents = depositCents(entries, index);
-        return mayShowABid(line)
-                && rises(line, precedence)
-                && (precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line)));
+        if (!precedence.withdrawal() && !entries.isMember(index) && awaitsACommit(line)) {
+            return (topIsABid(line) || doubt(line).isPresent() || conditions.mayStand(line))
+                    && depositCents <= heldCents(line);
+        }
+        return precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line));
+    }
+
+    /** Whether the line's greatest waiting entry is in a set that has taken no allowance yet. */
+    private boolean awaitsACommit(int line) {
+        return lines.staged(line) != NONE
+                && sets.uncountedBids(sets.member(lines.staged(line)).set()) > 0;
     }
 
     /** The deposit of the line's greatest waiting entry. */

@@ -111,7 +111,10 @@ class BookTest {
 
         assertThat(later).map(this::kindOf).containsExactly(Book.Kind.BID, Book.Kind.GUARD);
         assertThat(book.heldCents(KEY)).isZero();
-        count(setOf(2, 0).members());
+        Sealer.SealedSet set = setOf(2, 0);
+        count(set.members());
+        assertThat(later).map(this::kindOf).containsExactly(Book.Kind.BID, Book.Kind.WITHDRAWAL);
+        count(set.commit());
         assertThat(later).map(this::kindOf).containsExactly(Book.Kind.CHANGE, Book.Kind.WITHDRAWAL);
     }
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A set takes funds and allowance from its commit on, and is judged beside all that it leaves standing. */
 class CommitsTest {
@@ -105,6 +106,24 @@ class CommitsTest {
         set(book(1, 2, 5));
 
         assertThat(set(book(2, 2, 6))).isEqualTo("too_many_bids");
+    }
+
+    @Test
+    @ExpectedToFail(value = "members that have not been counted add no deposit", withExceptions = AssertionError.class)
+    void norIfItsCommitIsAheadOfItsMembers() {
+        allow(2);
+        set(book(1, 2, 5));
+
+        assertThat(send(book(2, 2, 6).commit())).doesNotContain("receipt");
+    }
+
+    @Test
+    void aBidOnTheLineOfABookThatStoppedIsNoChange() {
+        allow(1);
+        send(bidOn(9, 1, 5));
+        assertThat(send(book(2, 1, 5).members())).containsExactly("receipt");
+
+        assertThat(send(bidOn(1, 3, 5))).containsExactly("too_many_bids");
     }
 
     @Test

@@ -150,7 +150,6 @@ class MarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the book judges only a line's sole change", withExceptions = AssertionError.class)
     void soDoesOneThatFollowsAnotherChange() {
         Entries seen = seal(bid(1, 2, 0));
         Scope condition = new Scope.Conditional(seen.revision(0), false);
@@ -159,6 +158,33 @@ class MarksTest {
                 seen,
                 seal(bid(1, 3, 0).with(condition)),
                 seal(withdrawal(1, 4, 0).with(condition))));
+    }
+
+    @Test
+    void ofSeveralPricesFromOneOutageOnlyTheLastHolds() {
+        Entries seen = seal(bid(1, 2, 7, 500));
+        Scope condition = new Scope.Conditional(seen.revision(0), false);
+        List<Entries> all = new ArrayList<>(List.of(
+                seen,
+                seal(bid(1, 3, 7, 900).with(condition)),
+                seal(bid(1, 4, 7, 300).with(condition)),
+                seal(bid(1, 5, 7, 100).with(condition))));
+        for (int round = 0; round < 50; round++) {
+            Collections.shuffle(all, random);
+            holdsWhatStands(all);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the book keeps no line's history", withExceptions = AssertionError.class)
+    void norDoesABidThatWasWithdrawnAndPlacedAgainInOne() {
+        Entries seen = seal(bid(1, 2, 7, 500));
+
+        holdsWhatStands(List.of(
+                seen,
+                seal(bid(1, 3, 7, 900).with(new Scope.Conditional(seen.revision(0), false))),
+                seal(byMark(1, 4, 7)),
+                seal(bid(1, 5, 7, 100).with(new Scope.Conditional(seen.revision(0), true)))));
     }
 
     @Test
@@ -234,6 +260,10 @@ class MarksTest {
     }
 
     private static Sealer.Value bid(int line, int ms, long mark) {
+        return bid(line, ms, mark, 100L * line + ms);
+    }
+
+    private static Sealer.Value bid(int line, int ms, long mark, long depositCents) {
         return Sealer.Value.bid(
                 ACCOUNT,
                 0,
@@ -241,7 +271,7 @@ class MarksTest {
                 new Revision(Revision.LEAST + ms),
                 mark,
                 Money.ZERO,
-                new Money(100L * line + ms));
+                new Money(depositCents));
     }
 
     private static Sealer.Value withdrawal(int line, int ms, long mark) {
