@@ -164,7 +164,7 @@ public final class Exporter {
                 lanes.stream().mapToLong(lane -> chunks(lane).size()).sum());
         List<List<CheckedBatch>> checked =
                 lanes.stream().map(lane -> Lane.check(lane, Progress.NONE)).toList();
-        Heads heads = HeadTable.of(checked, day.auction().bidders()::isBarred).finalHeads();
+        Heads heads = HeadTable.of(checked, day.auction().barredIn(shard)).finalHeads();
         for (List<CheckedBatch> lane : checked) {
             LaneId id = lane.getFirst().batch().header().lane();
             int length = heads.length(id);

@@ -74,7 +74,7 @@ final class ShardAudit {
         List<List<CheckedBatch>> checked = each(lanes, lane -> Lane.check(batches(lane), progress));
         progress.begin(day.task("shares", shard), entries);
         EvidenceCheck shares = new EvidenceCheck(
-                day.cluster().key(), day.id(), checked, day.auction().bidders()::isBarred, List.of());
+                day.cluster().key(), day.id(), checked, day.auction().barredIn(shard), List.of());
         // Which entries need shares follows from the whole cut.
         if (checked.size() < cut.size()
                 || each(checked, lane -> open(shares, lane)).size() < cut.size()) {

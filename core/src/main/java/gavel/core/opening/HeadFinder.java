@@ -46,11 +46,11 @@ final class HeadFinder {
         this.lanes = lanes;
         this.onChange = onChange;
         this.table = new HeadTable(
-                auction.bidders()::isBarred,
+                auction.barredIn(self.shard()),
                 self.host().random().nextLong(),
                 self.heapSpace().of(auction.id()));
         this.filedAtNs = self.host().monotonicNs();
-        this.knownBars = auction.bidders().barCount();
+        this.knownBars = barCount();
     }
 
     Heads heads() {
@@ -87,12 +87,12 @@ final class HeadFinder {
             return;
         }
         List<CheckedBatch> batches = takeUnfiled();
-        boolean newBars = knownBars != auction.bidders().barCount();
+        boolean newBars = knownBars != barCount();
         boolean last = lanes.complete();
         if (batches.isEmpty() && !newBars && !last) {
             return;
         }
-        knownBars = auction.bidders().barCount();
+        knownBars = barCount();
         filing = true;
         HeadTable filed = Objects.requireNonNull(table);
         self.host()
@@ -110,6 +110,12 @@ final class HeadFinder {
                             pause();
                             onChange.onHeads(newBars || last);
                         });
+    }
+
+    /** An enrolment bars its key in all shards but one. */
+    private int barCount() {
+        return auction.bidders().barCount()
+                + (self.cluster().shards() > 1 ? auction.bidders().count() : 0);
     }
 
     private static Heads file(HeadTable table, List<CheckedBatch> batches, boolean newBars, boolean last) {

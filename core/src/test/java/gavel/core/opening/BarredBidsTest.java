@@ -103,6 +103,24 @@ class BarredBidsTest {
                 .isEmpty();
     }
 
+    @Test
+    void aBidForAnotherShardThanItsAccountsIsNeverCombined() {
+        Day day = IntStream.iterate(2, shards -> shards + 1)
+                .mapToObj(shards -> new Day(5, 7, 75, Day.CLOSE.minusMillis(1), shards))
+                .filter(sharded -> sharded.cluster.shardOf(Day.ACCOUNT) != 0)
+                .findFirst()
+                .orElseThrow();
+        Openings elsewhere = new Openings(day, 1);
+        elsewhere.close();
+        elsewhere.agenda.runFor(ofSeconds(2));
+
+        assertThat(elsewhere.sent(Whole.class).stream()
+                        .map(sent -> (Whole) sent.message())
+                        .filter(whole -> whole.combination().claim().elements().size() > 0)
+                        .map(whole -> whole.chunk().lane()))
+                .containsOnly(Optional.empty());
+    }
+
     private static void assertOnlyTheSecondLotOpens(Day day) {
         Openings linked = new Openings(day, 1);
         linked.order(new Instruction.WithdrawLots(day.id, List.of(0)));

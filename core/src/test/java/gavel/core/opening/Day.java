@@ -33,6 +33,7 @@ import gavel.wire.MerkleTree;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,6 +72,11 @@ final class Day {
     }
 
     Day(int quorum, int size, int busyBids, Duration stamp) {
+        this(quorum, size, busyBids, stamp, 1);
+    }
+
+    /** The lanes are those of the first shard, wherever the account lives. */
+    Day(int quorum, int size, int busyBids, Duration stamp, int shards) {
         this.stamp = stamp;
         identities =
                 Stream.generate(() -> SigningKey.generate(random)).limit(size).toList();
@@ -80,10 +86,10 @@ final class Day {
                         "v" + i,
                         identities.get(i).verifyingKey(),
                         new Digest(i, 0, 0, 0),
-                        List.of(new Roster.Endpoint("localhost", 1, 2))))
+                        Collections.nCopies(shards, new Roster.Endpoint("localhost", 1, 2))))
                 .toList();
         cluster = new Cluster(
-                new Roster("test", 1, quorum, 1, exchange.verifyingKey(), members),
+                new Roster("test", 1, quorum, shards, exchange.verifyingKey(), members),
                 ceremony.getFirst().key());
         id = listing.id(cluster);
         reserves = new Sealer(cluster, id).reserves(List.of(new Money(5), new Money(6)), random);

@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One auction as the log has it. Only the ledger changes it, and it stays usable after the auction has ended. */
@@ -33,6 +35,7 @@ public final class Auction {
     private final Set<Integer> held = new TreeSet<>();
     private Stage stage = Stage.OPEN;
     private Bidders bidders;
+    private volatile int accountsAtFirstCut = Integer.MAX_VALUE;
 
     /** It is replaced and never changed, since the tally reads it on other threads. */
     private volatile BitSet withdrawn = new BitSet();
@@ -143,6 +146,19 @@ public final class Auction {
         return bidders;
     }
 
+    /**
+     * The keys whose entries get no shares in this shard: barred ones, and those of other shards' accounts, which only a liar's lane
+     * has. They are fixed by the first cut, since a shard may then finish its shares.
+     */
+    public Predicate<VerifyingKey> barredIn(int shard) {
+        Bidders known = bidders;
+        return key -> {
+            int account = known.number(key);
+            boolean livesElsewhere = account >= 0 && account < accountsAtFirstCut && known.shard(account) != shard;
+            return (livesElsewhere && rules.has(Edition.V5)) || known.isBarred(key);
+        };
+    }
+
     /** Whether the exchange has taken out the lot at this position. That can happen until the first cut. Safe on any thread. */
     public boolean isWithdrawn(int lot) {
         return withdrawn.get(lot);
@@ -169,6 +185,9 @@ public final class Auction {
     }
 
     void setCut(int shard, Cut cut) {
+        if (cuts.isEmpty()) {
+            accountsAtFirstCut = bidders.count();
+        }
         cuts.put(shard, cut);
     }
 
