@@ -14,6 +14,7 @@ import gavel.core.lane.ShardLimits;
 import gavel.core.message.Message;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SwampedOpeningTest {
     /** With 512-bit vectors. */
@@ -64,6 +65,16 @@ class SwampedOpeningTest {
     @Test
     void anOverloadWithNoLiarLeavesNoMoreThanACoreOfHalfTheSpeedOpensInTime() {
         assertThat(secondsOfSharesLeft(0.5, 0)).isLessThan(SECONDS_FOR_SHARES);
+    }
+
+    /** Four cores turn about 120,000 heads a second into keys, and only after the close. */
+    @Test
+    @ExpectedToFail(value = "a head counts only until it has its shares", withExceptions = AssertionError.class)
+    void aValidatorStopsTakingBidsWithoutLinksOnceTheirKeysWouldTakeAMinute() {
+        Bench full = AdmissionTest.withRoomFor(300_000);
+        full.lanes.setShared(Map.of(1, ShardLimits.entriesPerOwner(full.self) - 300_000));
+
+        assertThat(ChangesTest.send(full, bidOn(1, 1, 1))).doesNotContain("receipt");
     }
 
     /** Of 21 validators, the honest ones have taken all that they will, and the liars all that gets a vote. */
