@@ -110,6 +110,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
 | [What the fixes of 5.0.0 cost](cost-of-fixes.md) | a fifth of the standard day against 4.0.0 |
+| [Full heaps and many days](full-heaps.md) | one account's flood, a full shard in eight auctions, and 420 days |
 | [Two shards](two-shards.md) | the scripts for a thousand machines, tried on fifty |
 | [The tail of the rush](the-tail.md) | four causes of slow bursts, and the guesses that lost |
 | [The rush on full cores](full-cores.md) | why 21 validators on one machine missed bids, and what is left |

@@ -4,11 +4,8 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 
 **Validators**
 
-- One account with no funds put 1,066,000 marked withdrawals on one lot, and the tally's rows took 6 to 8 s. `Scopes.apply` judges a lot on one thread, so several such accounts may pass 30 s.
-- Eight auctions that all have bids and close together may pass 30 s. With bids in one, a million accounts and 50,000 lots, the last result took 24 s.
-- `Book` holds too much for some single conditional changes that only raw entries can make.
+- `Book` holds too much for some single conditional changes that only raw entries can make. It keeps no line's history, as in [the known issue](bugs/outage-prices-hold-the-largest-deposit.md). No such case has been written down.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
-- A liar may open a bid that was refused as `wrong_shard`.
 
 **Traders**
 
