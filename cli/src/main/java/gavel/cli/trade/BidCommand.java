@@ -17,7 +17,9 @@ import gavel.protocol.file.Evidence;
 import gavel.protocol.lane.Rank;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,6 +97,19 @@ public final class BidCommand {
         @Mixin
         private TableOptions table;
 
+        /** An unchanged price keeps its rank, so a file that was made of a list in rank order would show validators which those are. */
+        private static List<OwnBid> byLine(Statement statement) {
+            return Stream.concat(statement.earlier().stream(), statement.bids().stream())
+                    .sorted(Comparator.comparing(
+                            bid -> bid.rank().orElse(null), Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
+                    .collect(Collectors.groupingBy(
+                            bid -> List.of(bid.lot(), bid.line()), LinkedHashMap::new, Collectors.toList()))
+                    .values()
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
+        }
+
         @Override
         protected Exit run(Client client, Trader trader) {
             Statement statement;
@@ -102,10 +117,7 @@ public final class BidCommand {
                 statement = trader.bids(which.current(client, trader)).statement(bar);
             }
             AuctionInfo auction = statement.auction();
-            List<OwnBid> bids = Stream.concat(statement.earlier().stream(), statement.bids().stream())
-                    .sorted(Comparator.comparing(
-                            bid -> bid.rank().orElse(null), Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
-                    .toList();
+            List<OwnBid> bids = byLine(statement);
             Report<OwnBid> report = BidRow.report(table, trader.bids(auction).listing());
             table.print(
                     this,

@@ -119,7 +119,7 @@ final class Carrying {
     }
 
     /** The exchange's own program lists no such auction, but the trader need not trust that. */
-    private boolean wouldPublish(Word word) {
+    boolean wouldPublish(Word word) {
         return !word.isWithdrawal() && isConfidential(word.listing) && !isConfidential(view.present());
     }
 

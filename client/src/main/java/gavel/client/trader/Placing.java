@@ -224,7 +224,12 @@ final class Placing {
             Carrying.Check check = carrying.check(top, where);
             boolean newDeposit = wish.deposit().isPresent()
                     && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
-            if (stands && !view.counts(top) && (newDeposit || check.obstacle().isPresent())) {
+            // Validators see which deposit it goes with, so that must not depend on which of them covers its amount.
+            boolean bringsDeposit = top.listing.hasLimit()
+                    && wish.deposit()
+                            .filter(it -> it.compareTo(carrying.deposit(top)) > 0)
+                            .isPresent();
+            if (stands && !view.counts(top) && (newDeposit || bringsDeposit || carrying.wouldPublish(top))) {
                 seal(row, line, List.of(), List.of());
                 return;
             } else if (!stands
@@ -258,7 +263,7 @@ final class Placing {
                         wish.row(),
                         wish.mistake(
                                 "amount",
-                                "this bid has been replaced, and "
+                                (stands ? "" : "this bid has been replaced, and ")
                                         + check.obstacle().get()));
             } else if (stands && top.isUntimed() && !Dating.isDue(view, top)) {
                 planner.say(
