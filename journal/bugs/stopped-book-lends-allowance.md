@@ -9,5 +9,6 @@ Now only another set's member can change such a row. A withdrawal of it keeps it
 **A book with larger deposits** replaced as many bids past the allowance, from one `bid set`. A validator that has not yet counted the members takes them to add no deposit.
 `CommitsTest.norIfItsCommitIsAheadOfItsMembers` shows that, and is expected to fail. It is a form of [an older issue](account-passes-its-limit.md).
 The commit could be `busy` until its members are counted. But then a book that only lowers prices would wait for every stalled lane that has a member, and could miss the close. That is worse, so it was not built.
+The tester's script failed on 3b12999e and passed three times of three afterwards. Nothing was aimed at it, so that may be the race's timing.
 
-The tester also saw a book that added a bid past the allowance exit with 3, without naming the allowance. That has not been traced.
+The tester also saw a book that added a bid past the allowance exit with 3, without naming the allowance. That repeats, and is open: `Committing` says that the commit has no receipt, and leaves out the validators' objection.
