@@ -11,6 +11,6 @@ The note therefore keeps every attempt, and a readmission is dated by the valida
 
 **Rejected.** With no note at all, [a bar that missed a close](record-missed-bar-exits-0.md) would exit with 0 again.
 
-**Cost.** A route, and one more read for a repeat. The ledger remembers only its latest 4,096 orders, and none of its predecessor's. Past that, the old note still gives exit code 1 once.
+**Cost.** A route, and one more read for a repeat. After a handover it asks the earlier clusters too. A ledger remembers only its latest 4,096 orders. Past that, or if an earlier cluster is out of reach, the old note still gives exit code 1 once.
 
 **Tests.** `BarAfterReadmissionTest` and `FirstAttemptTest`. The first used to set only the validators' clocks ten minutes ahead, which made the attempt seem to follow the readmission. It now waits for a close.

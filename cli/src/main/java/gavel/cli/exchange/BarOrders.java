@@ -124,6 +124,8 @@ final class BarOrders {
             try {
                 Optional<Long> readmittedNs = replacement.isEmpty() && first.isRepeated()
                         ? Futures.await(client.exchange(key()).readmittedNs(account))
+                                .or(() -> readmittedEarlierNs(
+                                        first.within(Long.MAX_VALUE).cluster()))
                         : Optional.empty();
                 long nowNs = Futures.await(client.reader().clockNs());
                 FirstAttempt.Attempt given = first.within(nowNs - readmittedNs.orElse(0L));
@@ -141,10 +143,29 @@ final class BarOrders {
             }
         }
 
-        private void addEarlierClusters(Reach reach, Digest first, Optional<VerifyingKey> replacement, long givenNs) {
-            List<Cluster> since = earlierClusters().stream()
+        private Optional<Long> readmittedEarlierNs(Digest first) {
+            for (Cluster cluster : earlierClustersFrom(first).reversed()) {
+                try (Network old = new Network(cluster)) {
+                    Optional<Long> found =
+                            Futures.await(old.client().exchange(key()).readmittedNs(account));
+                    if (found.isPresent()) {
+                        return found;
+                    }
+                } catch (ClusterException | IllegalArgumentException _) {
+                    // The repeat then answers for every attempt.
+                }
+            }
+            return Optional.empty();
+        }
+
+        private List<Cluster> earlierClustersFrom(Digest first) {
+            return earlierClusters().stream()
                     .dropWhile(cluster -> !cluster.id().equals(first))
                     .toList();
+        }
+
+        private void addEarlierClusters(Reach reach, Digest first, Optional<VerifyingKey> replacement, long givenNs) {
+            List<Cluster> since = earlierClustersFrom(first);
             if (since.isEmpty()) {
                 reach.addUnknownCluster(first);
             }

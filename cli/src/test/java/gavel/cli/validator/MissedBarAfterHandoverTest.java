@@ -36,10 +36,16 @@ class MissedBarAfterHandoverTest {
     void alsoIfThatCloseCameBeforeTheHandover(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             start(admin, folder);
+            Files.writeString(folder.resolve("bert.csv"), admin.ok("account create bert --dir @bert"));
+            admin.ok("exchange enrol @bert.csv" + EXCHANGE);
             missAClose(admin, folder);
+            admin.ok("exchange readmit bert" + EXCHANGE);
             admin.ok(HAND_OVER);
             Path note = folder.resolve(".gavel-unconfirmed/anna.suspend");
             byte[] attempt = Files.readAllBytes(note);
+            // As on a machine that did not give that readmission.
+            Files.write(note.resolveSibling("bert.suspend"), attempt);
+            admin.ok(SUSPEND.replace("anna", "bert"));
             admin.refused(SUSPEND, Exit.FAILED.code(), "It did NOT reach monday");
 
             Files.write(note, attempt);
