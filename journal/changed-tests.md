@@ -135,3 +135,21 @@ on [backdating](bugs/backdated-suspension.md) and [a credit limit](bugs/credit-l
 
 `SlowLineTest.readsOfOneListingThatOverlapShareItsCopies` bounded the copies by 2q - n, and failed once under load. One read asks more if a validator is slow to begin.
 It now requires that no validator is asked twice, which depends on no timing.
+
+## A third reading
+
+A model that wrote none of them read the changes from 3b12999e to 51270d07, and the first two below, which came before.
+
+| test | verdict |
+| --- | --- |
+| the simulator's days with an upgrade (64e8a818) | stricter. No check went, two invariants came, and the model takes the rules from the log's commands. Seeds from 80,000 in each 100,000 now mean other days. `Books` expects a payout to take a later credit only under the old rules, which replay needs |
+| `UnreadExposureTest` | when it lost its mark, it accepted a book that overspent, with only a warning and exit code 1. It is now stricter: nothing is sent unless that is allowed |
+| `BarAfterReadmissionTest` | rightly changed, since honest validators' clocks do not jump. Its old form was run on 6db52f1e and still failed, because an attempt's age went by the exchange's wall clock |
+| `StoreTest`, the damaged store | weaker in one respect. The test itself asks for the room, so nothing shows that `Node` does |
+| `SmallHeapTest`, the postponement | as strict, with the cancellation that `postpone` now gives. The plain one keeps its case |
+| `BookTest`, a bid over an uncommitted row | stricter. It had pinned a wrong kind |
+| `false-link.test.ts`, `MissedBarAfterHandoverTest` | stricter |
+| `SlowLineTest`, on replies that take any time | stricter. The read gets 20 s in place of two minutes, and must still succeed |
+| two planted bugs in `LotHistory` | the same faults in the new code |
+
+The others only lost a mark, gained cases, moved a helper or followed a signature.

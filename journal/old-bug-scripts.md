@@ -6,7 +6,7 @@ so a failure can be a regression, a deliberate break, or only a starved machine.
 **The method.** Each script ran in a network namespace of its own, up to four at a time on 4 shared cores, at load averages of 60 to 190 on 32.
 The builds were d46804c7 (A), 0f2f9d61 (B), 4f605bb0 (C) and 369d8d00 (D). Later commits were not covered, and the scripts' controls were not run. Exit code 2 means a failed set-up, and is no pass.
 
-**The result.** 35 passed, 19 passed as adapted, 6 gave no verdict, and 30 did not run. None showed a wrong answer, though one of those with no verdict exited with 1.
+**The result.** 35 passed, 19 passed as adapted, 6 gave no verdict, and 30 did not run. None showed a wrong answer, though one of those with no verdict exited with 1. [The other 36](#the-other-36) were taken up later.
 
 ## Passed
 
@@ -75,48 +75,57 @@ Its copy seals entries of 376 bytes, dates its changes, takes the cluster's id f
 | `soak-own-entries-cached-empty` | D: 0 | it asks `/account-entries`, with the new question. Nothing checks that this is answered |
 | `trader-again-skips-auction-of-other-copy` | A: 2, B: 0 | the second `postpone` has `--id` |
 
-## No verdict
+## The other 36
 
-| script | exit codes | why |
+A model that wrote none of the fixes read each script's history beside the project's tests, and ran 20 of the scripts on 6db52f1e. They ran one at a time on 4 shared cores, at loads of 50 to 200, with no controls.
+Fourteen passed, four failed as limits that are known, and two gave no verdict. Sixteen were only read.
+
+### Run
+
+The *load* is the scripts' Java program. Its copy seals bids and changes on dated lines with marks.
+
+| script | exit code | adapted, and seen |
 | --- | --- | --- |
-| `client-known-16-old-client-pays-lowered-price` | C: 2 | it needs a build of 1.2.0 |
-| `client-list-trusts-refused-comparison` | C: 1 | with `--planned`. It takes any exit with 0 for an old copy, but the list under a slow clock was the true one. Its other two cases passed, though nothing could be archived |
-| `client-repeat-bids-in-successor` | C: 2 | the successor refuses the reused name, so the history cannot happen |
-| `client-told-withdrawn-then-wins` | C: 2 | it times its kill and pause by files that no longer exist |
-| `desk-file-refused-while-script-runs` | C: 2 | the desk's routes have changed |
-| `log-back-from-several-days-fills-heap` | C: stopped | stopped after 480 s |
+| `admin-slow-orders-keep-commands-out` | 0 | the outside client |
+| `api-hangup-freezes-http` | 0 | the same |
+| `api-order-bodies-fill-heap` | 0 | the same |
+| `api-queued-orders-fill-heap` | 0 | the same |
+| `blocked-log-freezes-validator` | 0 | |
+| `operator-unreadable-store-set-aside` | 0 | only its I/O error was run |
+| `trader-cannot-use-proxy` | 0 | |
+| `warm-up-outgrows-small-container` | 0 | it reached 385 MiB |
+| `stress-changes-fill-heap` | 0 | the load, and heaps of 256 MiB filled to 92% of today's limit |
+| `stress-colliding-withdrawals-stall-all` | 0 | the load gives 100,000 lines and marks one hash code. The result took 3 s |
+| `stress-free-bids-in-later-auctions-fill-shard` | 0 | the load. The greedy account got 40 bids into each further auction. No test has eight auctions any more |
+| `stress-known-1-full-shard-restart` | 0 | the load, with only 300,000 bids, so it shows little. The result took 26 s. `HeaderIndexTest` is marked for the cause |
+| `stress-known-6-withdrawal-has-no-room` | 0 | the load. All 45,000 bids now fit, so the trigger is gone. `ChangesTest.withNoRoomLeftEveryBidCanBeLoweredAndWithdrawnWhateverItsDeposit` has the history |
+| `stress-known-8-no-drain-after-outage` | 0 | none of 1,119 missed |
+| `operator-known-bugs` | 0 and 1 | the outside client. Its `genesis` loses nothing. A quorum of disks replaced at once still stops the shard, as `TooManyDisksTest` is marked. Its third case was only read, in `ArchivesTest` |
+| `stress-known-2-restarts-at-close` | 1 | 21 validators on those 4 cores gave no results in 30 s |
+| `stress-known-7-old-bids-overtaken` | 1, twice | bids sent 19 s before the close missed, while 3,279 and 697 later ones counted. The rehearsal found 3,970 and 1,818 breaks of `progress`. The symptom is the known issue of an overload, but the cause was not traced |
+| `stress-known-10-large-traders-shut-out` | 1 | the load. The trader got 1,537 of 3,750 in. `RoomTest` is marked for it |
+| `client-known-16-old-client-pays-lowered-price` | 2 | a cluster that 4.0.0 made, so that 1.2.0 can read its file. The first bid gets no receipt, so the history cannot begin. See `RefusalsTest.aChangeInARetiredFormIsRefusedHoweverFarTheBookLagsAndHoweverLate` |
+| `client-told-withdrawn-then-wins` | 2 | outages in place of its kill and pause. The replacement then lapses, and "withdrawn" is true. A replacement that had its read before the pause was not played, and no test was found with exactly that history |
 
-## Not run
+### Only read
 
-There was no time for these. Those about lost bids and money went first. Nor did the long soak or the outside client's own scenarios run.
+| script | test | how much of the history it has |
+| --- | --- | --- |
+| `admin-ready-counts-refilling` | `ReadinessTest` | all, with a lost message for the slow link |
+| `admin-slow-refill-floods-its-link` | `SlowRefillTest` | all, in simulated time |
+| `admin-slow-refill-left-to-archives` | `SlowRefillTest` | the same |
+| `admin-trust-cannot-start-chain` | `AuditTest` | both parts, through the library |
+| `api-unread-empty-replies` | `HeldRequestsTest` | one connection, which must be dropped |
+| `client-list-trusts-refused-comparison` | `late-entries.txt`, `keys.txt`, `postponements.txt`, `PostponedArchiveTest` | the slow clock, the old key and a read that fails. The listing can no longer be archived. The script's earlier exit with 1 took a true list for an old one |
+| `client-repeat-bids-in-successor` | `BidsAcrossHandoverTest` | all. It ends in the refusal of the name |
+| `close-early-seal-runs-out-of-memory` | `HoardedCertificatesTest` | the cause, with a seal at the true close |
+| `close-old-receipts-slow-all-bids` | `TimelyReceiptsTest` | two causes. Nothing times the others' receipts |
+| `desk-file-refused-while-script-runs` | `meant.test.ts`, `PlannerTest` | all |
+| `log-back-from-several-days-fills-heap` | `SmallHeapTest` | all, counting entries and not bytes |
+| `newcomer-starves-in-rush` | `SlowClusterTest` | only the dialling of connected clients. No test starts a command on full cores. The script needs five cores, so it is still owed |
+| `operator-second-successor-ceremony` | `AdministratorTest` | two ceremonies for one epoch and data folder, both by this release |
+| `soak-receipt-lookup-pending-after-crash` | `TimelyReceiptsTest` | all, at one validator |
+| `stress-known-19-small-heap` | `SmallHeapTest` | all, counting entries |
+| `stress-refill-runs-out-of-memory` | `SmallHeapTest` | all its steps. It checks that owners are fetched in turn, and not the heap |
 
-- `admin-ready-counts-refilling`
-- `admin-slow-orders-keep-commands-out`
-- `admin-slow-refill-floods-its-link`
-- `admin-slow-refill-left-to-archives`
-- `admin-trust-cannot-start-chain`
-- `api-hangup-freezes-http`
-- `api-order-bodies-fill-heap`
-- `api-queued-orders-fill-heap`
-- `api-unread-empty-replies`
-- `blocked-log-freezes-validator`
-- `close-early-seal-runs-out-of-memory`
-- `close-old-receipts-slow-all-bids`
-- `newcomer-starves-in-rush`
-- `operator-known-bugs`
-- `operator-second-successor-ceremony`
-- `operator-unreadable-store-set-aside`
-- `soak-receipt-lookup-pending-after-crash`
-- `stress-changes-fill-heap`
-- `stress-colliding-withdrawals-stall-all`
-- `stress-free-bids-in-later-auctions-fill-shard`
-- `stress-known-1-full-shard-restart`
-- `stress-known-10-large-traders-shut-out`
-- `stress-known-19-small-heap`
-- `stress-known-2-restarts-at-close`
-- `stress-known-6-withdrawal-has-no-room`
-- `stress-known-7-old-bids-overtaken`
-- `stress-known-8-no-drain-after-outage`
-- `stress-refill-runs-out-of-memory`
-- `trader-cannot-use-proxy`
-- `warm-up-outgrows-small-container`
+The long soak and the outside client's own scenarios have not run.

@@ -34,3 +34,5 @@ It then has seven signatures on each, and gives a liar only those that it later 
 That holds for any design. With 8 holders of which 7 may be down, what one holder has must be enough to force the order in. Run the protocol until the first validator has that much, and cut all links there.
 If that validator is honest, the order counts, and if it stays down, it does not. So if it lies, it can choose between those two runs at any time until the quorum returns.
 Witnesses would make the exchange prepare before the outage is 10 s old, and need a partition that suits it. For that they would cost every order that reaches fewer than 7 validators.
+
+Another reader, a model, agrees that no design stops a late choice among orders that were signed in time, even with 14 holders. But the marked test makes its order up after the close, which witnesses would stop. So that has a fix, which is untried.

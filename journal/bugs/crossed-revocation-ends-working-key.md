@@ -12,3 +12,6 @@ Nor can the log hold K3 back, since nothing that is up knows of the other order.
 A repeat that comes before the late validator returns overtakes the older order, and K3 then stays.
 
 **Test.** `HeldBarsTest.evenIfItWasLoggedFirstAndTheOtherHasCrossedIt` is expected to fail.
+
+**A second reader,** a model, agrees that the late repeat must be refused, but not that the orders must cross. One machine has a note of its earlier attempt, so its second command could repeat itself once it is logged. That is untried.
+By reading, an early repeat can do harm too: in the swapped history it overtakes K2, and the stolen K3 stays.
