@@ -10,3 +10,5 @@
 Its own `/health/ready` is 4.0.0's, and at first went on saying so. Their heartbeats now tell it that they do not vote, so it reports that it has no quorum.
 
 **Tests.** `LeftBehindTest`, `OutdatedPeerTest` and `RollingUpgradeTest.aValidatorThatLacksTheAdoptedRulesCountsAsDown`.
+
+The last failed once in CI. By reading, it took a peer's health from before the restart, which can be 250 ms old. It now waits for one that shows the old protocol.

@@ -12,9 +12,10 @@
 | a held bid waits until a later bid has a receipt | Later bids went to the liar too, so the backlog got out one bid at a time | A later request's receipt is enough, be it a copy |
 | of slow validators, the one last heard is best | The liar's notices made it that one | The one with the fewest unanswered entries is |
 
-**Wrong guesses.** Neither the NAT nor the validators' queues had a part. The four cores only supplied the slow moment.
+**Wrong guesses.** Neither the NAT nor the validators' queues had a part in the traced waits.
 
 **After the fix,** four runs of that day on four cores missed no bid. Their rush waits were 1.1 to 3.1 s. The machine's load varied, and none of them was as starved as the run that missed bids.
+Two later runs, on cores that other work also filled, still failed, with 8 and 27 missed bids. [The leads](../leads.md) have what is known of those.
 
 **Cost.** A client with no receipts at all dials sooner, up to n - q + 1 holders. When a copy gets in, older bids that are held send one too, which only a quicker validator takes.
 

@@ -120,7 +120,9 @@ class RollingUpgradeTest {
                 "it has recovered, and is heard",
                 () -> old.health().active()
                         && !old.health().refilling()
-                        && nodes.getFirst().health().peers().getLast().alive());
+                        && nodes.getFirst().health().peers().stream()
+                                .anyMatch(
+                                        peer -> peer.alive() && peer.protocol().equals(Optional.of(OLD))));
 
         assertThat(nodes.getFirst().health().voting()).isEqualTo(3);
         assertThat(Doctor.examine(roster.config(1)).toString())

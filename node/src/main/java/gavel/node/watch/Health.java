@@ -73,6 +73,9 @@ public record Health(
     static Health of(Validator validator, Network<?> network, Uplinks uplinks, LogCheck log, Warmth warmth) {
         Self self = validator.self();
         Liveness liveness = self.liveness();
+        // Another thread agrees them, and none may be newer than the one by which the votes were counted.
+        List<Optional<Integer>> protocols =
+                self.shardPeers().stream().map(network::protocol).toList();
         List<Integer> voting = validator.voting();
         List<Neighbour> peers = IntStream.rangeClosed(1, self.cluster().size())
                 .filter(other -> other != self.validator())
@@ -80,7 +83,7 @@ public record Health(
                         other,
                         liveness.alive(other),
                         voting.contains(other),
-                        network.protocol(self.shardPeers().get(other - 1)),
+                        protocols.get(other - 1),
                         network.problem(self.shardPeers().get(other - 1))))
                 .toList();
         return new Health(
