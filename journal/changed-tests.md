@@ -138,7 +138,7 @@ It now requires that no validator is asked twice, which depends on no timing.
 
 ## A third reading
 
-A model that wrote none of them read the changes from 3b12999e to 51270d07, and the first two below, which came before.
+A model that wrote none of them read the changes from 3b12999e to f63e647a, and the first two below, which came before.
 
 | test | verdict |
 | --- | --- |
@@ -150,6 +150,7 @@ A model that wrote none of them read the changes from 3b12999e to 51270d07, and 
 | `BookTest`, a bid over an uncommitted row | stricter. It had pinned a wrong kind |
 | `false-link.test.ts`, `MissedBarAfterHandoverTest` | stricter |
 | `SlowLineTest`, on replies that take any time | stricter. The read gets 20 s in place of two minutes, and must still succeed |
+| `RollingUpgradeTest` | as strict. It waits for a health that shows the old protocol, and then asserts the same |
 | two planted bugs in `LotHistory` | the same faults in the new code |
 
 The others only lost a mark, gained cases, moved a helper or followed a signature.

@@ -20,3 +20,11 @@ In four of them, the stronger sentence is still not wholly true. Those are 6 to 
 | 13 | `offered_mw` is accepted, or refused. | Both pages have it. |
 | 14 | A row that ranks after its receipt is `LOST`, or allowed. | `Complaint` allows it for a member of any set. The auditor's manual named only books, and is mended. |
 | 15 | A winner pays its bid, or the clearing price. | Promise 6 gives both. |
+
+## The arguments behind the promises
+
+The same reader agrees with each of the seven rows of [what no design can do](../docs/promises.md#what-no-design-can-do).
+
+It also read [the order of instructions](order-of-instructions.md) as of 6db52f1e. The arguments on overlaps, on slow answers and on the desk hold, for a stopwatch that is within a tenth of the true rate.
+The two rows on stored changes show no impossibility, since a clock that nothing slews tells their worlds apart. The last also has a mirror, by reading: a machine is paused, stores a change, and is then slewed forward.
+Both counts agree, so the change is confirmed with a date before its own start.
