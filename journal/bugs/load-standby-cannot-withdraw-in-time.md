@@ -34,6 +34,9 @@ Letting each validator choose the latest book would save a round trip. But its i
 for a name that finds nothing, and for a row that one of them had. No book is skipped that is later than a plain bid, or than the bid of a conditional change that may still stand. Entries outside sets are never skipped:
 an overridden one may have ended a bid on another line by its mark, or passed its mark on, so no single later entry shows that it can be left out.
 
+Nor are the stopped books above the last committed one, since a commit may yet come. An independent model tester re-priced 25,000 bids 40 times in each of these two ways.
+A new folder had then not withdrawn a bid after 150 s and 30 GB, or after 90 s with 4 GB. No fix has been tried. To read only the lots that a change names, validators would have to filter single entries too.
+
 **Tests.** `StandbyTest`, `WarmStandbyTest` and `skipping.test.ts`.
 
 On four busy cores the tester's script needed a later close to set its 40 books. The withdrawal then took 6 s.

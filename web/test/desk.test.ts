@@ -233,6 +233,10 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
   await press(desk, "Re-price 1 bid");
   await row(desk, "east", "1,800.00", "replacement pending").waitFor();
   await row(desk, "east", "1,700.00", "No receipt yet").waitFor();
+  await drop(desk, "book.csv", "lot,amount", "east,1600");
+  await press(desk, "My whole book");
+  await press(desk, "Set the book of 1 bid");
+  await see(desk, "That book will never count");
   // Once the requests have given up, only the desk itself can send them again.
   await desk.getByText("No receipt yet: 1").nth(2).waitFor();
 
@@ -242,4 +246,6 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
   await row(desk, "east", "1,800.00", "Replaced").waitFor();
   await desk.getByText("No receipt yet").first().waitFor({ state: "detached" });
   await desk.getByText("lost their quorum").waitFor({ state: "detached" });
+  await desk.waitForRequest(/\/pulse/);
+  assert.ok(await desk.getByText("That book will never count").isVisible());
 });

@@ -27,6 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StandbyTest {
     private static Venue venue;
     private static Player player;
+    private static Player numbers;
 
     @BeforeAll
     static void setTwoBooks(@TempDir Path folder) throws Exception {
@@ -36,6 +37,7 @@ class StandbyTest {
                 "hydro",
                 10_000_000,
                 Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+        numbers = new Player(venue, "numbers", 10_000, player.close());
         for (String rows : List.of("east,70\n".repeat(4_500), "north,50\nsouth,60")) {
             assertThat(player.run(player.home, "bid set " + venue.file("lot,amount\n" + rows))
                             .exit())
@@ -108,19 +110,19 @@ class StandbyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a,17,17.0", "b,17.00,17", "c,0042,42"})
-    void aWithdrawnBidDoesNotComeBackBecauseAProgramHasRespeltItsReference(String name, String first, String second)
+    @CsvSource({"north,17,17.0", "south,18.00,18", "east,0042,42"})
+    void aWithdrawnBidDoesNotComeBackBecauseAProgramHasRespeltItsReference(String lot, String first, String second)
             throws IOException {
-        Player trader = new Player(venue, name, 10_000, player.close());
-        trader.run(trader.home, "bid place north 70 --reference " + first);
-        assertThat(trader.run(trader.home, "bid withdraw " + first).exit()).isZero();
-        Path standby = trader.bareKey(trader.home);
+        numbers.run(numbers.home, "bid place " + lot + " 70 --reference " + first);
+        assertThat(numbers.run(numbers.home, "bid withdraw " + first).exit()).isZero();
+        Path standby = numbers.bareKey(numbers.home);
 
-        var again = trader.run(standby, "bid send " + venue.file("lot,amount,reference\nnorth,70," + second));
+        var again = numbers.run(standby, "bid send " + venue.file("lot,amount,reference\n" + lot + ",70," + second));
 
         assertThat(again.exit()).isEqualTo(2);
         assertThat(again.err()).contains("column reference", '"' + first + '"');
-        assertThat(trader.run(standby, "bid place north 70 --reference 17.5").exit())
+        assertThat(numbers.run(standby, "bid place " + lot + " 70 --reference 17.5")
+                        .exit())
                 .isZero();
     }
 
@@ -166,6 +168,31 @@ class StandbyTest {
         Path standby = peat.bareKey(peat.home);
         peat.run(standby, "bid list");
         assertThat(rowsIn(standby, peat)).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "their commits may yet come", withExceptions = AssertionError.class)
+    void itSkipsStoppedBooksThatNoLaterOneHasSwept() throws IOException {
+        Player gas = new Player(venue, "gas", 10_000_000, player.close());
+        gas.run(gas.home, "bid place north 50");
+        for (String rows : List.of("east,70\n".repeat(4_500), "east,60")) {
+            List<String> set =
+                    List.of("bid", "set", venue.file("lot,amount\n" + rows).toString());
+            gas.run(gas.home, Set.of(Fault.COMMIT, Fault.HELD), set);
+        }
+        Path standby = gas.bareKey(gas.home);
+        gas.run(standby, "bid withdraw north");
+        assertLacksTheLargeBook(standby);
+    }
+
+    @Test
+    void aBookThatStopsForTheAllowanceSaysSo() {
+        Player coal = new Player(venue, "coal", 10_000, player.close());
+        List<String> set =
+                List.of("bid", "set", venue.file("lot,amount\neast,70").toString());
+        assertThat(coal.run(coal.home, Set.of(Fault.COMMIT, Fault.PAST_ALLOWANCE), set)
+                        .err())
+                .contains("commit has no receipt", "allowance");
     }
 
     private static void assertLacksTheLargeBook(Path machine) throws IOException {

@@ -58,6 +58,8 @@ final class Weather implements SocketWatcher {
         TOO_LATE,
         /** They refuse entries as cut off by a cancellation. */
         CUT_OFF,
+        /** They turn entries away for the allowance. */
+        PAST_ALLOWANCE,
         /** They have room only for a commit. */
         FULL,
         /** Asked for a receipt, they fail. */
@@ -104,6 +106,10 @@ final class Weather implements SocketWatcher {
             hasEntry = true;
             if (faults.contains(Fault.TOO_LATE) || faults.contains(Fault.CUT_OFF)) {
                 refuse(faults.contains(Fault.CUT_OFF) ? Reason.CANCELLED : Reason.CLOSED, request);
+                return false;
+            }
+            if (faults.contains(Fault.PAST_ALLOWANCE)) {
+                refuse(Reason.TOO_MANY_BIDS, request);
                 return false;
             }
             if (faults.contains(Fault.FULL) && !isCommitting()) {

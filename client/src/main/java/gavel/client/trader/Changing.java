@@ -29,6 +29,7 @@ final class Changing {
     private final View view;
     private final Finder finder;
     private final Previewed previewed;
+    private final Set<LineId> numbered = new HashSet<>();
     private final Set<LineId> claimed = new HashSet<>();
 
     Changing(Planner planner) {
@@ -56,6 +57,9 @@ final class Changing {
     }
 
     void withdraw(List<BidName> names) {
+        names.stream()
+                .filter(name -> name.isOnlyPlace() && !name.isOnlyLot())
+                .forEach(name -> numbered.add(new LineId(name.lot(), Line.parse(name.line()))));
         inTurn(names, name -> name, this::withdraw);
     }
 
@@ -316,7 +320,7 @@ final class Changing {
             return mistake(name, name.ambiguity(lines.size()));
         }
         LineView line = lines.getFirst();
-        if (!finder.describes(name, line)) {
+        if (!finder.describes(name, line, numbered)) {
             return mistake(
                     name,
                     "the bid on " + line.id().lot()

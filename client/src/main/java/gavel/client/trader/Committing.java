@@ -26,11 +26,13 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
     Outcome deliver(Request book) {
         OwnAuction auction = stored.auction();
         Optional<Entries> commit = stored.commit().map(this::sendMembers);
-        commit.ifPresent(this::sendCommit);
+        String objection = commit.flatMap(this::sendCommit)
+                .map(reason -> " (" + reason.explanation() + ")")
+                .orElse("");
         Optional<Digest> slot = commit.map(entry -> entry.slot(auction.id, auction.trader.shard, 0));
         CompletableFuture<Survey.Reading> answer = auction.survey.start();
         auction.sweptBooks.cutShort();
-        Survey.Reading reading = Survey.await(answer, patience);
+        Survey.Reading reading = Survey.awaitOnAnyLine(answer, patience);
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> {
             boolean proven = slot.isEmpty()
@@ -39,7 +41,8 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
                             .isPresent();
             Optional<String> unsure = proven
                     ? reading.doubt().map(why -> "the book could not be read back, since " + why)
-                    : Optional.of("the book's commit has no receipt, so either all of the book counts or none of it");
+                    : Optional.of("the book's commit has no receipt" + objection
+                            + ", so either all of the book counts or none of it");
             Verdicts verdicts =
                     new Verdicts(Optional.of(book), stored.planned(), List.of(), view, unsure, Optional.empty());
             Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
@@ -110,7 +113,8 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
         });
     }
 
-    private void sendCommit(Entries commit) {
+    /** Returns why validators turned it away, if they did. */
+    private Optional<Reason> sendCommit(Entries commit) {
         OwnAuction auction = stored.auction();
         Fate fate = auction.sender.sendOnce(commit, Progress.NONE, patience).getFirst();
         Digest slot = commit.slot(auction.id, auction.trader.shard, 0);
@@ -122,6 +126,7 @@ record Committing(Command.Stored stored, Progress progress, Duration patience) {
             learn(commit, new Fact.TurnedAway(slot, reason));
             throw notSet(List.of(fate));
         }
+        return fate.against();
     }
 
     private void learn(Entries commit, Fact answer) {

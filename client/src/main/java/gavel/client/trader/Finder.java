@@ -98,12 +98,18 @@ final class Finder {
                 : Stream.concat(Stream.of(word), view.ofBid(word));
     }
 
-    /** Whether the rest of a row that names only a lot or line is true of the bid there, as far as this folder can read it. */
-    boolean describes(BidName name, LineView line) {
+    /**
+     * Whether the rest of a row that names only a lot or line is true of the bid there, as far as this folder can read it.
+     *
+     * @param numbered the lines that the request withdraws by their numbers
+     */
+    boolean describes(BidName name, LineView line, Set<LineId> numbered) {
         if (!name.isOnlyPlace() || !line.isWanted()) {
             return true;
         } else if (!name.isOnlyLot()) {
-            return asksAs(name, line) || view.on(line.id().lot()).stream().noneMatch(other -> asksAs(name, other));
+            return asksAs(name, line)
+                    || view.on(line.id().lot()).stream()
+                            .noneMatch(other -> !numbered.contains(other.id()) && asksAs(name, other));
         }
         List<Word> words = line.ofPresentBid();
         boolean fitsAnother = name.unreferenced()
@@ -190,6 +196,9 @@ final class Finder {
                 && !name.line().isEmpty()
                 && !name.isOnlyPlace()
                 && fitting.stream().noneMatch(view::isWanted);
+        if (mayHaveMoved && name.which().isEmpty() && !fitting.isEmpty()) {
+            return withReference(lot, name.reference());
+        }
         return mayHaveMoved
                 ? fitting.stream().flatMap(this::withItsBid).distinct().toList()
                 : fitting;

@@ -60,6 +60,24 @@ class MisreadIntentTest {
     }
 
     @Test
+    void anOldFileThatNamesBothLinesEndsBoth() {
+        main.send(new Request.Book(
+                List.of(wish("north", 40, "").onLine("1"), wish("north", 30, "").onLine("2"))));
+        byte[] file = "lot,amount,line\nnorth,30,1\nnorth,20,2".getBytes(UTF_8);
+        main.send(new Request.Withdraw(BidName.FILE.read("out.csv", file).rows()));
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aSavedRowFindsItsReferenceOnAnotherLineAfterARevocation() {
+        main.send(place(wish("north", 30, "a").onLine("1")));
+        auction.revokeKey();
+        main.send(place(wish("north", 30, "a").onLine("2")));
+        main.send(new Request.Withdraw(List.of(new BidName("", "north", "a", "1", Optional.of(2L)))));
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
     void aSavedRowWithdrawsItsBidOnAnotherLineAndSaysSo() {
         main.send(new Request.Book(List.of(
                 wish("north", 30, "a").onLine("1"), wish("north", 20, "b").onLine("2"))));
