@@ -6,7 +6,7 @@
 
 **Cause.** The manual asks for `--further` in both. `OtherLines` knew only line 1 as a number that Gavel may choose, and excused a line that had a bid.
 
-**Fix.** The lines of a book's rows count too, and the excuse is gone.
+**Fix.** The lines of a book's rows count too, and the excuse is gone. So does the old amount of a bid whose change has no receipt.
 
 **Cost.** A program that gives one line the very words of line 1, or of a book's row, needs `--further`, a reference, or both rows in one file.
 

@@ -9,3 +9,6 @@
 **Fix.** `Instruction` looks for the bid beneath the folder's own withdrawals. Another machine's still ends it.
 
 **Test.** `WrongBidTest.aNewAmountOverridesTheFoldersOwnStoredWithdrawal`, and the two after it.
+
+**A bug in the fix.** It first looked beneath the folder's withdrawals on every line that the reference had had, and so revived a bid that had long been withdrawn. An independent model tester of the fix found that.
+It now looks only on the change's own line. `WrongBidTest.aStoredAmountRevivesNoBidBeneathAnOldWithdrawal` shows it.

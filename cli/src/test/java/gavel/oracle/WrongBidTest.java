@@ -568,4 +568,61 @@ class WrongBidTest {
                 stands DE 30x70, DE 20x60
                 """);
     }
+
+    @Test
+    void aNumberedRowDoublesNoBidWhoseChangeIsOnItsWay() {
+        check("""
+                main> add north 50
+                main held> replace north 20
+                main> place north 50 #1
+                stands north 50
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a line that the file names is taken to change", withExceptions = AssertionError.class)
+    void norABidOnALineWhoseRowIsPassedOver() {
+        check("""
+                main> place DE 40x80
+                main> set DE 50x90
+                main> place DE 40x80 #1, DE 50x90 #2
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it has ended the bid on its line by then", withExceptions = AssertionError.class)
+    void aRowThatGivesWayLeavesItsLineAsItWas() {
+        check("""
+                other> place north 50
+                main> add north 30 a
+                other late_read> place north 40 a #1
+                """);
+    }
+
+    @Test
+    void aStoredAmountRevivesNoBidBeneathAnOldWithdrawal() {
+        check("""
+                main> place north 30 a #1
+                main> withdraw north a
+                main> place north 40 a #2
+                other> withdraw north a
+                main outage> replace north 10 a
+                main> resend
+                stands nothing
+                """);
+    }
+
+    @Test
+    void norDoesSuchABidHideTheOneThatItMeans() {
+        check("""
+                main> place north 30 a #1
+                main> withdraw north a
+                main> place north 40 a #2
+                other> withdraw north a
+                other> add north 50 a
+                main outage> replace north 10 a
+                main> resend
+                stands north 10
+                """);
+    }
 }

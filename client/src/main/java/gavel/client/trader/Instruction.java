@@ -200,7 +200,7 @@ final class Instruction {
             return List.of();
         }
         List<Word> bids = (word.reaches(Reach.ITS_REFERENCE) ? lines() : Stream.of(line))
-                .flatMap(it -> before(it, date).dropWhile(this::takesBack).limit(1))
+                .flatMap(it -> (it.id().equals(word.id) ? beneath(date) : before(it, date)).limit(1))
                 .filter(bid ->
                         !bid.isWithdrawal() && (view.isOneBid(word, bid) || (bid.id.equals(word.id) && isDoubled(bid))))
                 .toList();
@@ -209,12 +209,13 @@ final class Instruction {
                 : bids;
     }
 
-    /** A new amount is stored over the folder's own withdrawal only while that has no receipt, and is then meant in its place. */
-    private boolean takesBack(Word earlier) {
-        return !word.isWithdrawal()
-                && placed().isEmpty()
-                && earlier.source().isWithdrawal()
-                && isFromThisFolder(earlier.source());
+    /** What came before it on its line. A new amount is stored right over the folder's own withdrawals only while they lack receipts, and then takes their place. */
+    private Stream<Word> beneath(long date) {
+        return before(line, date)
+                .dropWhile(earlier -> !word.isWithdrawal()
+                        && placed().isEmpty()
+                        && earlier.source().isWithdrawal()
+                        && isFromThisFolder(earlier.source()));
     }
 
     /** A new amount that named only the lot is also for a book's only bid there, if neither has a reference. */
@@ -306,8 +307,7 @@ final class Instruction {
 
     /** What came before it on its line without the folder's knowledge, highest first. */
     private List<Word> unseen(long date) {
-        return before(line, date)
-                .dropWhile(this::takesBack)
+        return beneath(date)
                 .takeWhile(other -> !isFromThisFolder(other) && !hadSeen(other))
                 .toList();
     }

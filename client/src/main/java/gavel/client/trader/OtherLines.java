@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A lot's bids on the lines that a request does not name. They stay, so a numbered row that means one of them would double it. */
 final class OtherLines {
@@ -31,14 +32,16 @@ final class OtherLines {
             if (other.isWanted() && !named.contains(line.toString())) {
                 Word bid = other.top().orElseThrow();
                 byMark.put(bid.mark, line);
+                Stream<Ask> amounts =
+                        Stream.concat(Stream.of(bid), other.firm().stream()).flatMap(it -> it.amount.stream());
                 if (line.number().isEmpty()) {
-                    bid.amount.ifPresent(ask -> byAmount.put(ask, line));
+                    amounts.forEach(ask -> byAmount.put(ask, line));
                     if (rows.size() > 1 && !named.contains("")) {
                         unnumbered.add(bid);
                     }
                 } else if (line.equals(Line.FIRST)
                         || other.ofPresentBid().stream().anyMatch(Word::isInSet)) {
-                    bid.amount.ifPresent(ask -> byAmount.putIfAbsent(ask, line));
+                    amounts.forEach(ask -> byAmount.putIfAbsent(ask, line));
                 }
             }
         }
