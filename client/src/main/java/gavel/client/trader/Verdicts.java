@@ -308,7 +308,9 @@ final class Verdicts {
     private Judged whyNot(LineView line, Word word) {
         List<Word> since = view.isAside(word) ? List.of(word) : line.downTo(word);
         if (view.isVoid(word)) {
-            return new Judged(Verdict.REFUSED, view.whyVoid(word));
+            boolean mayCount =
+                    VoidChange.of(view, word).filter(VoidChange::mayYetWithdraw).isPresent();
+            return new Judged(mayCount ? Verdict.UNCONFIRMED : Verdict.REFUSED, view.whyVoid(word));
         } else if (!view.counts(word)) {
             boolean isChange = word.isWithdrawal() || line.hasUnsharedChange();
             return isChange && !word.isShared()
@@ -325,7 +327,14 @@ final class Verdicts {
                     ? new Judged(
                             Verdict.UNCONFIRMED,
                             (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
-                    : new Judged(Verdict.OVERRIDDEN, word.isUntimed() ? UNSEEN : OVERRIDDEN);
+                    : new Judged(
+                            Verdict.OVERRIDDEN,
+                            word.isUntimed()
+                                            && line.top()
+                                                    .filter(top -> view.turn(top) > view.turn(word))
+                                                    .isEmpty()
+                                    ? UNSEEN
+                                    : OVERRIDDEN);
         } else if (word.isHeldBack() && since.size() == 1) {
             return new Judged(
                     Verdict.UNCONFIRMED, "a further bid with no line number is not sent until a quorum has been read");

@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  * the trader then meant the new one. A withdrawal follows it. An amount does not, since the terms may differ.
  */
 record VoidChange(View view, Word word) {
-    static Optional<VoidChange> of(View view, Word untimed) {
-        return Optional.of(new VoidChange(view, untimed))
-                .filter(_ -> view.takesChanges() && view.isVoid(untimed) && !untimed.reaches(Reach.NOTHING));
+    static Optional<VoidChange> of(View view, Word word) {
+        return Optional.of(new VoidChange(view, word))
+                .filter(_ ->
+                        view.takesChanges() && view.isVoid(word) && word.isUntimed() && !word.reaches(Reach.NOTHING));
     }
 
     /** Ends the bids that it names for certain, and that are surely earlier. */
@@ -34,6 +35,11 @@ record VoidChange(View view, Word word) {
                         word.sweeps() ? Scope.SWEEP : Scope.LINE,
                         Optional.of(bid)))
                 .toList();
+    }
+
+    /** Whether a quicker reading of the time could give it {@link #withdrawals}. */
+    boolean mayYetWithdraw() {
+        return word.isWithdrawal() && isClear() && standing().findAny().isPresent();
     }
 
     /** Present while a bid stands that it may have been meant for. */
