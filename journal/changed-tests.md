@@ -154,3 +154,9 @@ A model that wrote none of them read the changes from 3b12999e to f63e647a, and 
 | two planted bugs in `LotHistory` | the same faults in the new code |
 
 The others only lost a mark, gained cases, moved a helper or followed a signature.
+
+## The raw clock
+
+A change after one restart [now keeps its order](bugs/slew-there-and-back-displaces-confirmed.md). Two tests used it to show what lists say of a change that cannot be ordered, so each has a second fault and the same assertions:
+`OrderOfInstructionsTest.everyListFailsUntilAChangeThatCouldNotBeOrderedIsGivenAgain` restarts again, and `TellingTest.theNoteOnAnUndatedChangeEndsOnceItIsGivenAgain` sets the clock.
+`OrderTest`'s slew there and back, and the oracle's `slew`, move the same two clocks as before, and leave the raw one alone.

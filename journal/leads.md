@@ -9,9 +9,8 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 
 **Traders**
 
-- Unseen books drop a reference and bring it back, and it is then withdrawn in an outage. The bid ends, but its folder went on listing it as `unconfirmed`.
+- Unseen books drop a reference and bring it back, and it is then withdrawn in an outage. The bid ends, but its folder went on listing it as `unconfirmed`. Two transcripts of that, with the reference on its old line and on a new one, list it as ended.
 - 4.0.0's numbered rows may carry into a new listing without marks, where a later file could double them.
-- In `place DE 40x80; withdraw DE; narrow; outage set DE 40x80; replace DE @40x80 20x60; again`, other amounts changed a time by a second. That may be the oracle's doing.
 
 **Operators**
 

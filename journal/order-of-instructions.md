@@ -12,7 +12,7 @@ dated after its start. So in doubt an entry takes the earliest date, and stays u
 - Honest validators' clocks are right, as everywhere in the promises. Their spread is dealt with below.
 - A machine's stopwatch runs within a tenth of the true rate, which is the most that Linux lets a time service slew it. It may also stand still for any time, with the
   wall clock, as in a paused virtual machine, or without it, as in sleep. The wall clock may be set to anything.
-- For a stored instruction only: the stopwatch's errors before and after it do not cancel to within a second. [That can fail](#what-cannot-be-ordered).
+- For a stored instruction only: a pause after it does not equal, to within a second, what the stopwatch gained before it. Outside Linux, nor does [a slew](#what-cannot-be-ordered).
 
 ## A command that reads
 
@@ -42,7 +42,7 @@ The page and the Python package also say when they made the call. That only lowe
 ## A command that gets no read
 
 It is sent, or stored, with the folder's last reading plus eight ninths of the stopwatch since, which has surely passed. It is unconfirmed. The folder also keeps the plain count.
-At the next read `Hindsight` counts back from the new reading, by the stopwatch. The wall clock is no witness, since [its correction cancels its error](bugs/corrected-clock-displaces-confirmed.md).
+At the next read `Hindsight` counts back from the new reading, by the stopwatch less [what has been slewed](bugs/slew-there-and-back-displaces-confirmed.md). The wall clock is no witness, since [its correction cancels its error](bugs/corrected-clock-displaces-confirmed.md).
 If it was set before the word, the word has no count forward at first, but gets one if the stopwatch has counted all the time between the two reads.
 
 | the counts from both sides | the word |
@@ -81,12 +81,11 @@ In each of these, two worlds give a machine the same messages and the same readi
 | case | the two worlds | what Gavel does |
 | --- | --- | --- |
 | slow answers, just after another machine's change | as above | It sends nothing and fails. |
-| a stored change after a restart | The next read comes 30 s later by the stopwatch, and shows a word that is 32 s old. If the stopwatch was true, that word came first. If it lost a tenth, it came second. No earlier read has this stopwatch, and the wall clock is slewed with it. | The other word stands, and every list fails until the trader decides. |
-| a stored change, where both reads bear out the stopwatch | The stopwatch was true. Or it gained 10 s before the change, and a time service slewed that off before the next read. A word dated 5 s before the change came first in one, and second in the other. | It believes the stopwatch, and in the second world displaces a confirmed word. |
+| a stored change between two restarts or sleeps | The machine was down for an hour before the change and a minute after it, or the other way round, and its wall clock was wrong by the difference. Another machine's word lies in between. | The other word stands, and every list fails until the trader decides. |
 
-The last is a guess, and the alternative was built: to doubt every word within a ninth of the time to the nearer read. That passed the test, and was taken back. With sound clocks and an hour's outage, a change would
-lose to a colleague's from up to three minutes before it, and an unattended desk would pay the old price. That takes one ordinary fault, where the bug takes three. A clock that no time service slews, such as Linux's
-`CLOCK_MONOTONIC_RAW`, would tell the worlds apart in the last two rows. It is untried, since Java reads it only by a native call.
+Outside Linux, Gavel reads no clock that escapes a slew. A stopwatch that gains 10 s before a stored change, and loses them before the next read, then passes for a true one, and the change can displace a confirmed word.
+To doubt every word within a ninth of the time to the nearer read was built, and taken back. With sound clocks and an hour's outage, a change would
+lose to a colleague's from up to three minutes before it, and an unattended desk would pay the old price.
 
 ## A second reading
 

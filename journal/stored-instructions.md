@@ -64,6 +64,14 @@ Any rule that ends the 90 here therefore ends a bid that was wanted. A withdrawa
 
 A second reader, a model, checked these. The first and the third hold. The second names its own fix, and is rightly a known issue.
 
+## Two more limits
+
+**A change between a cancellation and the new listing.** A machine can place only what validators show it, so this has a fix only if they take entries for a cancelled listing. They have ended its lanes by then,
+and that change was not built. Until then it is an outage like any other: the command exits with 3, and its folder resends it in the new listing, where it overrides the copy by its date.
+
+**The same words with and without a line.** A bid with no line must be one with the same words on line 2, and also with those on line 3, while those two are different bids. Marks join bids by being equal,
+so no choice of marks does that. Giving all three one mark [was tried, and lost a bid](bugs/numbered-lines-share-a-mark.md). Only a rule that compares amounts after the opening could, and no list could then say what stands of a write-only bid. It was not built.
+
 ## Costs
 
 - Two rows for one lot can no longer share a reference, even with one amount. A change of either would end both.

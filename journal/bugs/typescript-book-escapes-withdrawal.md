@@ -11,3 +11,6 @@ Found by an independent model tester of marks and stored instructions.
 **Cost.** It also ends another bid that is on its way to that line. That is a known issue, marked in `FormerLimitsTest`.
 
 **Test.** The last of `kept-marks.test.ts`.
+
+**An attempt to remove that cost failed.** Going by the mark alone spared the other bid, but also another machine's copy of the withdrawn one, which has a random mark on a line above 1. The trader then paid for a bid that it had withdrawn,
+as `FormerLimitsTest.aWithdrawalBySlotEndsACopyOfItsBidThatIsOnItsWay` shows. A new rule of the tally could spare just the bids that have a reference. It was not built.

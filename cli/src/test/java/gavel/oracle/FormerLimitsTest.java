@@ -10,7 +10,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Wrong payments that the manual admits to. Its model allows them, so each says what the trader meant. */
 class FormerLimitsTest {
     @Test
-    @ExpectedToFail(value = "a machine that has restarted cannot date it", withExceptions = AssertionError.class)
     void aChangeFromAnOutageAfterARestartBeatsAnEarlierOne() {
         check("""
                 main> place north 30
@@ -131,6 +130,32 @@ class FormerLimitsTest {
         check("""
                 other sealer> add north 90
                 other sealer> withdraw north
+                stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no stopwatch has run to it or from it", withExceptions = AssertionError.class)
+    void aChangeBetweenTwoRestartsBeatsAnEarlierOne() {
+        check("""
+                main> place north 30
+                other> replace north 90
+                restart
+                main outage> replace north 20
+                restart
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aWithdrawalBySlotEndsACopyOfItsBidThatIsOnItsWay() {
+        check("""
+                main held> place north 30 #2
+                other held> place north 30 #2
+                main> place north 30 #2
+                main> withdraw north @30
+                arrive
                 stands nothing
                 """);
     }

@@ -97,6 +97,7 @@ class OrderOfInstructionsTest {
                 other> replace north 90
                 restart
                 main outage> replace north 20
+                restart
                 main> resend
                 main> list
                 main java> list
@@ -159,6 +160,27 @@ class OrderOfInstructionsTest {
                 main java asleep> replace DE 50x90
                 other> withdraw DE
                 stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "after a second it goes by its folder", withExceptions = AssertionError.class)
+    void aChangeOnASlowLineIsForTheBidThatItsReadShows() {
+        check("""
+                main> place north 40 b
+                other> set north 30
+                main slow_questions> replace north 20
+                stands north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it warns of the bid that its folder had not seen", withExceptions = AssertionError.class)
+    void aWithdrawalOnASlowLineIsConfirmedThoughItsBidIsNew() {
+        check("""
+                other> withdraw north
+                main> set north 30
+                other slow_questions> withdraw north
                 """);
     }
 }

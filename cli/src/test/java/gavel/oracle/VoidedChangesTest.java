@@ -62,4 +62,15 @@ class VoidedChangesTest {
                 .extracting(step -> step.answer().verdict())
                 .endsWith(Verdict.FAILED, Verdict.CONFIRMED, Verdict.CONFIRMED);
     }
+
+    @Test
+    void aRunningProgramResendsWithAKeyThatItsFolderHasGained() {
+        check("""
+                main java> place north 50
+                revoke
+                main held> place north 40
+                main java> resend
+                stands north 40
+                """);
+    }
 }

@@ -105,7 +105,7 @@ final class PaperGround implements Ground {
             case SET_CLOCK -> main.clocks.move(Duration.ofHours(1), Duration.ZERO);
             case SLEW -> {
                 simulation.pass(SLEWING);
-                main.clocks.move(SLEWING.dividedBy(12), SLEWING.dividedBy(12));
+                main.clocks.slew(SLEWING.dividedBy(12));
             }
             case NEXT_DAY -> simulation.pass(Duration.ofDays(1));
             case CLOSE -> simulation.await(CompletableFuture.runAsync(cluster::settle, validators));

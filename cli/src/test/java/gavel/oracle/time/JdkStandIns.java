@@ -2,6 +2,7 @@ package gavel.oracle.time;
 
 import static gavel.oracle.time.Simulation.current;
 
+import gavel.client.Slew;
 import java.io.FileDescriptor;
 import java.nio.channels.FileChannel;
 import java.security.SecureRandom;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
@@ -35,6 +37,11 @@ public final class JdkStandIns {
     @Replaces(System.class)
     public static long nanoTime() {
         return current().clocks.stopwatchNs();
+    }
+
+    @Replaces(Slew.class)
+    public static Optional<Long> ns() {
+        return Optional.of(current().clocks.slewNs());
     }
 
     @Replaces(Instant.class)

@@ -97,6 +97,7 @@ public final class Simulation {
     public final class Clocks {
         private long wallAheadNs;
         private long stopwatchAheadNs;
+        private long slewNs;
 
         public Clocks() {
             restart();
@@ -111,8 +112,17 @@ public final class Simulation {
             stopwatchAheadNs += stopwatch.toNanos();
         }
 
+        public void slew(Duration by) {
+            move(by, by);
+            slewNs += by.toNanos();
+        }
+
         long wallNs() {
             return nowNs + wallAheadNs;
+        }
+
+        long slewNs() {
+            return slewNs;
         }
 
         long stopwatchNs() {

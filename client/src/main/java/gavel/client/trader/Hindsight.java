@@ -27,29 +27,40 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
 
     private static final Duration AGREEMENT = SHORTEST_COMMAND.dividedBy(2);
 
-    /** @param before the folder's last read before the word */
-    static Optional<Hindsight> of(Origin origin, Optional<TimeBounds> before, TimeBounds later) {
+    /** A clock that nothing slews errs by less than one part in so many. */
+    private static final int DRIFT = 1000;
+
+    /**
+     * @param before the folder's last read before the word
+     * @param slewedNs what a time service has added to the stopwatch since the word, if that is known
+     */
+    static Optional<Hindsight> of(
+            Origin origin, Optional<TimeBounds> before, TimeBounds later, Optional<Long> slewedNs) {
         Moment given = origin.given();
         Origin.Unread unread = origin.unread().orElseThrow();
         if (unread.hasEstimate()) {
-            return agreed(unread.dateNs(), given, later)
+            return agreed(unread.dateNs(), given, later, slewedNs)
                     .or(() -> Optional.of(lost(unread.dateNs(), given, before, later)));
         }
         // What looked like a sleep was a setting of the wall clock, if the stopwatch has counted all the time between
         // two reads.
         return before.filter(_ -> given.runsTo(later.at()) && unread.dateNs() != Origin.Unread.REFUTED)
-                .flatMap(it -> agreed(it.leastNs() + it.at().until(given).toNanos(), given, later))
+                .flatMap(it -> agreed(it.leastNs() + it.at().until(given).toNanos(), given, later, slewedNs))
                 .filter(it -> it.grade == Grade.SURE)
-                .or(() -> countedBack(unread, given, later));
+                .or(() -> countedBack(unread, given, later, slewedNs));
     }
 
-    private static Optional<Hindsight> countedBack(Origin.Unread unread, Moment given, TimeBounds later) {
+    private static Optional<Hindsight> countedBack(
+            Origin.Unread unread, Moment given, TimeBounds later, Optional<Long> slewedNs) {
         // A paused virtual machine stops both of its clocks, which leaves the wall clock wrong.
         boolean hasRun = given.runsTo(later.at())
                 && later.distanceTo(later.at().wallNs()).compareTo(AGREEMENT) < 0;
+        // A slew ahead may have made up for such a pause, so only one that held the stopwatch back is undone.
+        Optional<Long> earliestNs = slewedNs.map(ns -> given.until(later.at()).toNanos() - Math.min(0, ns))
+                .map(sinceNs -> later.leastNs() - sinceNs - sinceNs / DRIFT);
         return Optional.of(later.backTo(given))
                 .filter(_ -> hasRun && unread.dateNs() != Origin.Unread.REFUTED)
-                .map(it -> new Hindsight(it.leastNs(), it.mostNs(), Grade.ROUGH));
+                .map(it -> new Hindsight(earliestNs.orElse(it.leastNs()), it.mostNs(), Grade.ROUGH));
     }
 
     /** It is never later than the word's command. */
@@ -58,8 +69,9 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
     }
 
     /** Only the stopwatch can bear out the count forward. A wall clock that has been put right agrees with any error of that. */
-    private static Optional<Hindsight> agreed(long estimateNs, Moment given, TimeBounds later) {
-        long sinceNs = given.until(later.at()).toNanos();
+    private static Optional<Hindsight> agreed(
+            long estimateNs, Moment given, TimeBounds later, Optional<Long> slewedNs) {
+        long sinceNs = given.until(later.at()).toNanos() - slewedNs.orElse(0L);
         TimeBounds back = new TimeBounds(given, later.leastNs() - sinceNs, later.mostNs() - sinceNs);
         Duration gap = back.distanceTo(estimateNs);
         long latestNs = Math.max(estimateNs, back.mostNs());

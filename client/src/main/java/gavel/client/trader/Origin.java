@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.Moment;
+import gavel.wire.Added;
 import java.util.Optional;
 
 /**
@@ -31,9 +32,10 @@ public record Origin(Moment given, Optional<Unread> unread) {
      * What is kept of an instruction that was given without a read.
      *
      * @param dateNs the validators' time when it was given, by the machine's stopwatch. It is 0 if the machine could not tell
+     * @param slewNs the machine's {@link gavel.client.Slew} by then
      * @param twins for a new bid whose line the library chose, how many rows of its request had its words. Otherwise 0
      */
-    public record Unread(long dateNs, Reach reach, int twins) {
+    public record Unread(long dateNs, @Added Optional<Long> slewNs, Reach reach, int twins) {
         /** Takes the place of a time that a later reading did not bear out. */
         static final long REFUTED = -1;
 
@@ -44,7 +46,7 @@ public record Origin(Moment given, Optional<Unread> unread) {
 
     /** Of a word that a read has been seen for, and has not dated. */
     Origin undated(long dateNs, Reach reach) {
-        return new Origin(given, Optional.of(new Unread(dateNs, reach, 0)));
+        return new Origin(given, Optional.of(new Unread(dateNs, unread.flatMap(Unread::slewNs), reach, 0)));
     }
 
     Origin dated() {

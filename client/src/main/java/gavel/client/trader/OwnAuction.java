@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Moment;
+import gavel.client.Slew;
 import gavel.client.TimeBounds;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
@@ -139,6 +140,10 @@ final class OwnAuction {
                 .key();
         return trader.keys
                 .find(taken)
+                .or(() -> {
+                    trader.keys.reload();
+                    return trader.keys.find(taken);
+                })
                 .orElseThrow(() -> new IllegalArgumentException(
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
@@ -276,7 +281,8 @@ final class OwnAuction {
                 Moment.now(),
                 readings,
                 () -> view.listings().stream().flatMap(Words::readTimes),
-                reading.shortfall().isEmpty());
+                reading.shortfall().isEmpty(),
+                () -> Slew.ns());
     }
 
     private boolean hasOldBids() {

@@ -203,8 +203,8 @@ final class Planner {
                 && scope.equals(Scope.LINE)
                 && ofItsBid.filter(bid -> timing.read() && line.goesWith(bid)).isEmpty();
         boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
-        Optional<Unread> unread = Optional.of(new Unread(timing.estimateNs(), reach, isSure ? 0 : twins))
-                .filter(_ -> !isSure || !timing.isDated());
+        Optional<Unread> unread =
+                isSure && timing.isDated() ? Optional.empty() : Optional.of(timing.unread(reach, isSure ? 0 : twins));
         Revision least = isSure || isByMark || scope instanceof Scope.Conditional
                 ? timing.revision()
                 : undated(line.id().line());

@@ -34,6 +34,8 @@ final class Timing {
     private final boolean timed;
     private final boolean dated;
     private final Supplier<Stream<TimeBounds>> reads;
+    private final Supplier<Optional<Long>> slew;
+    private Optional<Long> slewNs = Optional.empty();
     private final List<TimeBounds> since;
     private final Map<Origin, Optional<TimeBounds>> readsBefore = new ConcurrentHashMap<>();
     private final Map<Word, Origin> books = new ConcurrentHashMap<>();
@@ -50,8 +52,16 @@ final class Timing {
      * @param readings this process's latest of a quorum's clocks
      * @param reads the folder's, whichever process made them
      * @param read whether a quorum has shown the account's entries since the request was given
+     * @param slew the machine's {@link gavel.client.Slew}. It is asked only for a word that lacks its date
      */
-    Timing(Caller caller, Moment now, List<TimeBounds> readings, Supplier<Stream<TimeBounds>> reads, boolean read) {
+    Timing(
+            Caller caller,
+            Moment now,
+            List<TimeBounds> readings,
+            Supplier<Stream<TimeBounds>> reads,
+            boolean read,
+            Supplier<Optional<Long>> slew) {
+        this.slew = slew;
         this.reads = reads;
         this.given = caller.given();
         this.heldUp = caller.heldUp();
@@ -122,9 +132,9 @@ final class Timing {
         return Revision.at(dateNs);
     }
 
-    /** For {@link Origin.Unread#dateNs}. */
-    long estimateNs() {
-        return timed ? earliestNs : 0;
+    /** What a word that lacks its date keeps of the request. */
+    Origin.Unread unread(Origin.Reach reach, int twins) {
+        return new Origin.Unread(timed ? earliestNs : 0, slewNs(), reach, twins);
     }
 
     Order orderOf(Word word) {
@@ -154,9 +164,17 @@ final class Timing {
         if (dates(origin)) {
             return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
         }
+        Optional<Long> slewedNs =
+                origin.unread().flatMap(Origin.Unread::slewNs).flatMap(thenNs -> slewNs().map(nowNs -> nowNs - thenNs));
         return since.stream()
                 .min(Comparator.comparing(TimeBounds::width))
-                .flatMap(it -> Hindsight.of(origin, readsBefore.computeIfAbsent(origin, this::readBefore), it));
+                .flatMap(it ->
+                        Hindsight.of(origin, readsBefore.computeIfAbsent(origin, this::readBefore), it, slewedNs));
+    }
+
+    private synchronized Optional<Long> slewNs() {
+        slewNs = slewNs.or(slew);
+        return slewNs;
     }
 
     /** A folder keeps no origin for a commit, but does for its members. */

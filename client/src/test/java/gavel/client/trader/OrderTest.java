@@ -12,13 +12,13 @@ import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of two machines' instructions stands when the main one's clocks stray, or its answers are slow. A step takes a second. */
 @ParameterizedClass
@@ -191,15 +191,12 @@ class OrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "both reads agree with a stopwatch that was slewed there and back",
-            withExceptions = AssertionError.class)
     void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
-        main.gained = Duration.ofSeconds(10);
+        main.slew(Duration.ofSeconds(10));
         main.send(Way.OUTAGE, replace("a", 190));
         other.send(replace("a", 50));
         auction.pass(Duration.ofMinutes(2));
-        main.gained = Duration.ZERO;
+        main.slew(Duration.ofSeconds(-10));
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
     }
@@ -209,5 +206,28 @@ class OrderTest {
         main.gained = Duration.ofMinutes(-50);
         main.send(replace("a", 50));
         assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void aSlewThatMakesUpForAPauseConfirmsNoWordWithAnEarlyDate() {
+        main.gained = Duration.ofSeconds(-10);
+        main.send(Way.OUTAGE, replace("a", 50));
+        auction.pass(Duration.ofMinutes(2));
+        main.slew(Duration.ofSeconds(10));
+        main.resend();
+        assertThat(main.list()).containsExactly("north 50 unconfirmed");
+    }
+
+    @Test
+    void aFoldersOwnLaterWordIsNotBlamedOnAnotherMachine() {
+        Setting setting = main.setting(Way.OUTAGE);
+        Planner.Planned first = Planner.plan(setting, replace("a", 190), Consent.NONE);
+        main.carryOut(Way.OUTAGE, setting, first);
+        main.send(Way.OUTAGE, replace("a", 19));
+        main.resend();
+        View view = main.setting(Way.CONFIRMED).view();
+        Verdicts verdicts = new Verdicts(
+                Optional.empty(), first, view.untimed().limit(1).toList(), view, Optional.empty(), Optional.empty());
+        assertThat(verdicts.rows().getFirst().why()).contains(Verdicts.OVERRIDDEN);
     }
 }

@@ -249,6 +249,8 @@ final class PaperAuction {
         /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
         Duration gained = Duration.ZERO;
 
+        private Duration slewed = Duration.ZERO;
+
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
         private final List<TimeBounds> readTimes = new ArrayList<>();
@@ -330,7 +332,8 @@ final class PaperAuction {
                             moment(timeNs),
                             reads ? List.of(clocks(timeNs)) : List.of(),
                             readTimes::stream,
-                            reads),
+                            reads,
+                            this::slewNs),
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
@@ -420,7 +423,8 @@ final class PaperAuction {
                             moment(timeNs + 1),
                             List.of(clocks(timeNs + 1)),
                             readTimes::stream,
-                            true),
+                            true,
+                            this::slewNs),
                     BigInteger.valueOf(funds.cents())
                             .subtract(view.present().holdings().cents()));
             List<Draft> drafts = dating.next(view.untimed().toList());
@@ -433,6 +437,16 @@ final class PaperAuction {
             if (!drafts.isEmpty()) {
                 date();
             }
+        }
+
+        /** A time service moves both clocks, and not the raw one. */
+        void slew(Duration by) {
+            gained = gained.plus(by);
+            slewed = slewed.plus(by);
+        }
+
+        private Optional<Long> slewNs() {
+            return Optional.of(slewed.toNanos());
         }
 
         private Moment moment(long trueNs) {

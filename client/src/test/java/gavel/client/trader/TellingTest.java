@@ -68,6 +68,7 @@ class TellingTest {
         other.send(replace("a", 190));
         main.restarted = true;
         main.send(Way.OUTAGE, replace("a", 50));
+        main.aheadNs = Duration.ofHours(1).toNanos();
         auction.pass(Duration.ofMinutes(1));
         assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
         main.send(replace("a", 50));

@@ -1,0 +1,14 @@
+# A clock that is slewed there and back misdates a stored change
+
+**Found by** the author of [the argument for promise 8](../order-of-instructions.md). A second reader, a model, found its mirror.
+
+**How it showed.** On paper, a stopwatch gained 10 s before a change in an outage, and lost them before the next read. The change displaced a later, confirmed one. In the mirror a slew makes up for a pause, and the change is confirmed with too early a date.
+
+**Cause.** A time service slews the only stopwatch that Java has, so the counts from both reads agreed.
+
+**Fix.** A word that lacks its date keeps `Slew`, the stopwatch's lead over Linux's raw clock, and the count back leaves out what has been slewed since. After a restart that also narrows the margin from a ninth to a thousandth.
+The raw clock did not become the stopwatch, since it drifts by seconds a day, and a folder that last read yesterday could then confirm nothing.
+
+**Cost.** Other systems are as before. A word whose next read comes many hours later may stay unconfirmed, as that drift passes a second. The first such word of a process waits for a native call to be linked, and 4.0.0 cannot read a folder that has one. No real time service has been tried.
+
+**Test.** `OrderTest.aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne` and `aSlewThatMakesUpForAPauseConfirmsNoWordWithAnEarlyDate`, the first of `FormerLimitsTest`, and `SlewTest`.
