@@ -128,10 +128,11 @@ final class LineView {
     boolean goesWith(Word bid) {
         boolean displaces = firm.filter(other -> !other.isWithdrawal() && other.mark != bid.mark)
                 .isPresent();
+        boolean mayBeInABook = view.staged().getOrDefault(id.lot(), Map.of()).containsKey(id.line());
         return first(word -> !word.endsOnlyItsBid())
                         .filter(last -> !last.isWithdrawal())
                         .equals(Optional.of(bid))
-                && (displaces || bid.sealedMark == Entries.NO_MARK);
+                && (displaces || bid.sealedMark == Entries.NO_MARK || !(bid.isNamed() || mayBeInABook));
     }
 
     /** Whether there is a bid to change: one that may stand, or that may be placed again. */
