@@ -11,4 +11,4 @@ Now only another set's member can change such a row. A withdrawal of it keeps it
 The commit could be `busy` until its members are counted. But then a book that only lowers prices would wait for every stalled lane that has a member, and could miss the close. That is worse, so it was not built.
 The tester's script failed on 3b12999e and passed three times of three afterwards. Nothing was aimed at it, so that may be the race's timing.
 
-The tester also saw a book that added a bid past the allowance exit with 3, without naming the allowance. That repeats, and is open: `Committing` says that the commit has no receipt, and leaves out the validators' objection.
+The tester also saw a book that added a bid past the allowance exit with 3, without naming the allowance. `Committing` left out the objection, and has named it since 182fb0c6.
