@@ -216,7 +216,7 @@ public final class Book implements DepositCounter {
 
     /** Begins to find the exact effect of a sound commit. */
     void weigh(Digest slot, Entries commit) {
-        int key = keys.find(commit.key(0));
+        int key = keys.add(commit.key(0));
         int set = sets.find(key, commit.revision(0), commit.tag(0));
         long sweepsBelow = commit.scope(0).equals(Scope.SWEEP) ? commit.revision(0) : 0;
         IntPredicate isSwept = line ->

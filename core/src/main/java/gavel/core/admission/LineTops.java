@@ -79,8 +79,8 @@ final class LineTops {
         return number;
     }
 
-    /** Of a key that has a line. */
     IntStream ofKey(int key) {
+        lastOfKey.growTo(key);
         return IntStream.iterate(
                 (int) lastOfKey.get(key, 0) - 1,
                 line -> line != NONE,

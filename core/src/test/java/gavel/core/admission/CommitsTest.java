@@ -78,6 +78,18 @@ class CommitsTest {
         assertThat(bench.heldCents(0)).isEqualTo(FUNDS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitMayComeBeforeItsKeyHasAnyLine(boolean isItsFirstEntry) {
+        allow(2);
+        if (!isItsFirstEntry) {
+            assertThat(send(book(1, 1, 5).commit())).containsExactly("receipt");
+        }
+
+        assertThat(send(book(2, 3, 5).commit())).containsExactly("busy");
+        assertThat(set(book(3, 2, 5))).isEqualTo("receipt");
+    }
+
     @Test
     void booksThatStopTakeNoAllowance() {
         allow(2);
