@@ -57,6 +57,37 @@ Each has a transcript in `WrongBidTest`, unless it says otherwise. They were sho
 - `bid place` exits with 70 if another machine's empty book or withdrawal overtakes it.
 - `Request.Again` with no read, on a listing that has been cancelled, gives no row and no doubt.
 
+## A long search on 5.0.0
+
+It asked `money` with `all`, on seeds from 30,000,000, each used once. The counts leave out five runs of 1,000 that broke off: four ran out of heap, and one hung on a shrunk history with both machines asleep.
+
+| code | histories | failures |
+| --- | --- | --- |
+| 3b12999e | 72,000 | 391 |
+| a draft of the next | 114,000 | 655 |
+| 94a5febb | 16,000 | 92 |
+| the fixes up to 04cc8990, before their rebase | 72,000 | 427 |
+
+In the last, 342 of the 373 printed failures have a slow line. The commonest is the refusal that [no design avoids](order-of-instructions.md#what-cannot-be-ordered). The manual states it, and the model does not allow it,
+so no long search passes until one of them changes. The next is a command that goes by its folder after a second. Both are marked in `OrderOfInstructionsTest`.
+These failed too, and have no test. In some the model may be at fault. The machine is `main` unless another is named.
+
+    place north 50; drop_north; postpone; withdraw north; place north 50
+    place north 40; withdraw north; stalled replace north 20; other place north 20
+    other place north 20; late_read place north 20 a; withdraw north a
+    drop_north; held_commit set DE 20x60
+    set north 50; replace north 20; narrow; java place north 20, north 50
+    set DE 50x90, DE 30x70; replace DE 50x90 #2; place DE 50x90, DE 20x60
+    place DE 20x60 peak; held place DE 27x67 base #1; add DE 58x98 peak
+    set north 50 a; set north 50 a #2; java held place north 50 #1, north 40 #2; place north 30; list
+    other set north 20, north 40; suspend; postpone; place north 20; other unread place north 40
+    place north 20; cancel; replace north 20; postpone; other unread place north 26; resend
+    lost_receipt set north 40; outage place north 47; resend; list
+    place DE 20x60; set_clock; other withdraw DE; outage replace DE 40x80; place DE 40x80
+    set north 30; other add north 42; restart; unread withdraw north
+
+A time that seemed to follow the amounts by a second was the oracle's doing. The second run named a slot by an amount that was never shown, and so skipped a step and its pause.
+
 ## Where the model was wrong
 
 Each of these raised a false alarm, and was changed to what the manual says: a confirmed repeat does not override an earlier withdrawal that is still on its way; a new bid from an outage gives way to another machine's

@@ -12,3 +12,5 @@ A new amount is not carried over, since the lot may deliver something else by no
 **Cost.** A withdrawal follows only a bid that a read shows. A change by slot, of a bid with no reference, must be given again.
 
 **Test.** `VoidedChangesTest`.
+
+**Still open.** A tester of the fix found that a new amount which follows such a withdrawal is lost with no note, which is marked. So is a lot's withdrawal that 4.0.0 stored, which has no test.

@@ -7,6 +7,7 @@ import gavel.oracle.history.Answer.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine changes a bid without knowing that it is void, and that another has placed it anew. */
 class VoidedChangesTest {
@@ -71,6 +72,33 @@ class VoidedChangesTest {
                 main held> place north 40
                 main java> resend
                 stands north 40
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the withdrawal follows the bid", withExceptions = AssertionError.class)
+    void aNewAmountAfterAWithdrawalIsNotLost() {
+        check("""
+                other> place north 30 a
+                revoke
+                main> place north 30 a
+                other outage> withdraw north a
+                other outage> replace north 50 a
+                other> resend
+                stands north 50
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the book is confirmed over it", withExceptions = AssertionError.class)
+    void aBookThatSleptEndsNoLaterChange() {
+        check("""
+                main java> place north 20
+                revoke
+                main> set north 20
+                main java asleep> set
+                other> replace north 20
+                stands north 20
                 """);
     }
 }
