@@ -5,11 +5,14 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 **Validators**
 
 - `Book` holds too much for some single conditional changes that only raw entries can make. It keeps no line's history, as in [the known issue](bugs/outage-prices-hold-the-largest-deposit.md). No such case has been written down.
+- `SeveralDaysTest` failed once with "no good bid got a receipt", while the machine had a load near 200. The cause was not traced.
+- With 21 validators and two shards on eight shared cores, 110 rows had their result after 180 s. There was no quiet control.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
 
 **Traders**
 
-- Unseen books drop a reference and bring it back, and it is then withdrawn in an outage. The bid ends, but its folder went on listing it as `unconfirmed`. Two transcripts of that, with the reference on its old line and on a new one, list it as ended.
+- After a book, withdrawing an already withdrawn step by its old slot may use another line if its price was unchanged.
+- A desk's change that a new listing's range holds back may later be sent unasked. `Command.send` also turns to a new listing before it checks `onlyAmountsStopIt`.
 - 4.0.0's numbered rows may carry into a new listing without marks, where a later file could double them.
 
 **Operators**
