@@ -182,6 +182,25 @@ class BarsTest {
     }
 
     @Test
+    void aCheckpointBetweenTwoCutsBarsTheSameKeysInOtherShards() {
+        list("first", 1);
+        list("day", NOON);
+        ledger.apply(List.of(market.close("first", 0), market.close("first", 1)));
+        ledger.apply(List.of(market.close("day", 0)));
+        give(Market.enrol("bob", 2));
+        Auction followed = ledger.auction(market.id("day")).orElseThrow();
+        settleAndRestart("first");
+        Auction restored = ledger.auction(market.id("day")).orElseThrow();
+
+        for (Auction day : List.of(followed, restored)) {
+            assertThat(Stream.of(0, 1).filter(shard -> day.barredIn(shard).test(key(1))))
+                    .hasSize(1);
+            assertThat(Stream.of(0, 1).filter(shard -> day.barredIn(shard).test(key(2))))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void itIsRememberedAfterTheAuctionAndAfterAHandover() {
         list("day", NOON);
         give(revoke(2));

@@ -141,6 +141,7 @@ class AuditTest extends OnExportedDays {
                         open.terms(),
                         open.withdrawn(),
                         open.cuts(),
+                        open.accountsAtFirstCut(),
                         open.blinds()));
         export.write(Export.BALANCES, List.of());
         Audit alone = audit(export, AuditChain.empty(days.cluster));

@@ -98,6 +98,7 @@ class LyingQuorumTest extends OnExportedDays {
                         new Instruction.ListAuction(swapped, open.terms().reserves()),
                         open.withdrawn(),
                         open.cuts(),
+                        open.accountsAtFirstCut(),
                         open.blinds()));
         List<LotResult> lots = IntStream.range(0, 2)
                 .mapToObj(at -> {

@@ -225,13 +225,15 @@ public final class Auction {
     Snapshot.OpenAuction image() {
         List<Snapshot.ShardCut> shardCuts = new ArrayList<>();
         cuts.forEach((shard, cut) -> shardCuts.add(new Snapshot.ShardCut(shard, cut, held(shard))));
+        Optional<Integer> accounts = Optional.of(accountsAtFirstCut).filter(_ -> hasCuts() && rules.has(Edition.V5));
         return new Snapshot.OpenAuction(
-                id, number, listedAt, terms, Ended.unlessEmpty(withdrawnLots()), shardCuts, blinds());
+                id, number, listedAt, terms, Ended.unlessEmpty(withdrawnLots()), shardCuts, accounts, blinds());
     }
 
     void restore(Snapshot.OpenAuction image) {
+        image.accountsAtFirstCut().ifPresent(count -> accountsAtFirstCut = count);
         for (Snapshot.ShardCut shard : image.cuts()) {
-            setCut(shard.shard(), shard.cut());
+            cuts.put(shard.shard(), shard.cut());
             if (shard.held()) {
                 hold(shard.shard());
             }

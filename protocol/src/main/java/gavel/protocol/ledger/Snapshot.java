@@ -78,6 +78,7 @@ public record Snapshot(
             Instruction.ListAuction terms,
             @Added Optional<List<Integer>> withdrawn,
             List<ShardCut> cuts,
+            @Added Optional<Integer> accountsAtFirstCut,
             List<Blind> blinds) {}
 
     public Snapshot {
