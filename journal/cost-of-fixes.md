@@ -73,3 +73,17 @@ Only de91bdf3 had the busy exchange, since that can kill 4.0.0. It enrolled, cre
 
 All three runs of de91bdf3 passed the check and the audit. The first run of 4.0.0, which its host starved, failed the check with 268 bids that were passed over.
 Processor time for each bid is 8% higher by the medians, with no overlap. The machine is full in the last second, and there de91bdf3 missed more bids than either unstarved run of 4.0.0.
+
+## The standard day with seven killed
+
+The same machine ran 8e734d4b and 04cc8990 in turn, with `--faults kill_spare --amend 10` added. Again only the newer had the busy exchange. All six runs passed the check and the audit, and missed no bid.
+
+| run | 4.0.0, first | second | third | 04cc8990, first | second | third |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush wait, ms | 455 | 460 | 387 | 485 | 535 | 443 |
+| last safe moment, ms before the close | 100 | 130 | 100 | 220 | 180 | 160 |
+| time to results, ms | 7,078 | 7,297 | 7,269 | 9,203 | 8,512 | 7,947 |
+| processor time for each bid, µs | 1,677 | 1,679 | 1,612 | 1,827 | 1,796 | 1,747 |
+| time the cores waited for the host, s | 48 | 27 | 14 | 220 | 23 | 13 |
+
+By the medians, results take 17% longer, a bid takes 7% more processor time, and the last safe moment is 80 ms earlier. None of those ranges overlap.
