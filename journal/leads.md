@@ -5,7 +5,8 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 **Validators**
 
 - `Book` holds too much for some single conditional changes that only raw entries can make. It keeps no line's history, as in [the known issue](bugs/outage-prices-hold-the-largest-deposit.md). No such case has been written down.
-- `SeveralDaysTest` failed once with "no good bid got a receipt", while the machine had a load near 200. The cause was not traced.
+- `SeveralDaysTest` failed once with "no good bid got a receipt", while the machine had a load near 200. The cause was not traced. Its day lasts 3 s, and a test in the same JVM sealed 6 s late just then.
+  Starving it did not bring the failure back: it passed on four, two and one shared core at a low priority.
 - With 21 validators and two shards on eight shared cores, 110 rows had their result after 180 s. There was no quiet control.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
 
