@@ -3,6 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Weather.Fault;
+import gavel.protocol.api.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +47,30 @@ class GettingOutTest {
         player.awaitCounted();
 
         assertSucceeds(player, book("west,70,") + " --auction " + side);
+    }
+
+    @Test
+    void aWithdrawalDoesNotAskAboutEachRowThatFoundNoRoom() {
+        Player player = new Player(venue, "crowded", 10_000_000, close);
+        give(0, player, player.home, "bid place north 100");
+        Path rows = venue.file("lot,amount\n" + "east,70\n".repeat(16 * Limits.SLOTS));
+        player.run(player.home, Set.of(Fault.FULL), List.of("bid", "send", rows.toString()));
+        venue.weather.lookUps.set(0);
+
+        give(0, player, player.home, "bid withdraw north");
+
+        assertThat(venue.weather.lookUps).hasValueLessThan(16);
+    }
+
+    @Test
+    void amongManyRowsInDoubtItFindsTheReceiptOfOneThatArrivedLate() {
+        Player player = new Player(venue, "late", 10_000_000, close);
+        Path rows = venue.file("lot,amount\n" + "east,70\n".repeat(2 * Limits.SLOTS));
+        player.run(player.home, Set.of(Fault.HELD), List.of("bid", "send", rows.toString()));
+        assertThat(player.deliver(1)).isOne();
+
+        assertThat(Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged"))
+                .containsExactly("east 70");
     }
 
     @Test

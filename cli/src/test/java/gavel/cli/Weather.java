@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -79,6 +80,9 @@ final class Weather implements SocketWatcher {
     private static final Pattern READ = Pattern.compile("/v1/auctions/(\\w+)/account-entries.*");
     private static final int LIAR = 1;
 
+    /** How often a validator has been asked for receipts. */
+    final AtomicInteger lookUps = new AtomicInteger();
+
     private final Queue<Channel> connections = new ConcurrentLinkedQueue<>();
     private volatile Set<Fault> faults = Set.of();
     private volatile Runnable beforeEntries = () -> {};
@@ -100,6 +104,9 @@ final class Weather implements SocketWatcher {
 
     boolean lets(int validator, Incoming request) {
         String address = request.address();
+        if (address.contains("/receipts")) {
+            lookUps.incrementAndGet();
+        }
         Matcher entries = ENTRIES.matcher(address);
         if (entries.matches() && (!faults.contains(Fault.COMMIT) || isCommitting())) {
             beforeEntries.run();

@@ -15,12 +15,12 @@ public final class SlowLine {
         seenNs = System.nanoTime();
     }
 
-    public static Duration sinceSeen() {
+    private static Duration sinceSeen() {
         return Duration.ofNanos(System.nanoTime() - seenNs);
     }
 
     /** Like {@code orTimeout}, but the time starts anew whenever the line is seen to be slow. */
-    static <T> CompletableFuture<T> orTimeout(CompletableFuture<T> answer, Duration patience) {
+    public static <T> CompletableFuture<T> orTimeout(CompletableFuture<T> answer, Duration patience) {
         lookIn(patience.toNanos(), answer, patience);
         return answer;
     }

@@ -8,18 +8,23 @@ import gavel.client.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -51,7 +56,7 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
             var _ = trader.keys.withAny(
                     key -> conclude(search(key, terms, progress)).complete());
             if (!auction.hasEnded()) {
-                trader.sender(auction.id()).lookUp(progress);
+                lookUp(progress);
             }
             return Optional.empty();
         } catch (ClusterException e) {
@@ -90,6 +95,30 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
                         trader.keys.likeliest(),
                         knownSlots(),
                         Extent.without(Omission.below(skipping(Skipping::below), IntStream.empty()))));
+    }
+
+    private void lookUp(Progress progress) {
+        trader.sender(auction.id()).lookUp(this::mayHaveReceipts, progress);
+    }
+
+    /**
+     * Validators are slow to say that a slot has no receipt, and take few in a question. But a quorum shows any entry that has one,
+     * so a search that feigns not to know the folder's own finds those worth asking about.
+     */
+    private List<Word> mayHaveReceipts(List<Word> inDoubt) {
+        Set<Digest> unshared = trader.stores.look(() -> inDoubt.stream()
+                .filter(word -> !word.isShared())
+                .map(word -> word.slot)
+                .collect(Collectors.toCollection(HashSet::new)));
+        if (unshared.size() <= Limits.SLOTS) {
+            return inDoubt;
+        }
+        SlotPrefixes others = knownSlots().minus(SlotPrefixes.of(unshared));
+        Extent singles = Extent.without(Omission.below(Revision.MOST, IntStream.empty()));
+        Entries held = trader.keys.withAny(
+                key -> entries(key, others, singles).complete().entries());
+        IntStream.range(0, held.count()).forEach(i -> unshared.remove(held.slot(auction.id(), trader.shard, i)));
+        return inDoubt.stream().filter(word -> !unshared.contains(word.slot)).toList();
     }
 
     private void readBackWithNewKeys() {
@@ -147,7 +176,7 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         FoundEntries found = keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms)
                 .complete();
         if (since > 0 && !auction.hasEnded()) {
-            trader.sender(auction.id()).lookUp(progress);
+            lookUp(progress);
         } else if (since > 0 && auction.stage() == Stage.SETTLED) {
             lookUpRows(progress);
         }
@@ -160,8 +189,11 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     }
 
     private FoundEntries entries(SigningKey key, Extent extent) {
-        return Futures.join(
-                trader.client.reader().entries(auction, trader.name(), key, knownSlots(), extent, PATIENCE));
+        return entries(key, knownSlots(), extent);
+    }
+
+    private FoundEntries entries(SigningKey key, SlotPrefixes known, Extent extent) {
+        return Futures.join(trader.client.reader().entries(auction, trader.name(), key, known, extent, PATIENCE));
     }
 
     /** Entries are worth keeping even without a quorum, since each bears the account's signature. */

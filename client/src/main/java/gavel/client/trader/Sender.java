@@ -28,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -104,8 +105,8 @@ final class Sender {
         });
     }
 
-    /** Asks for the receipts of the entries in doubt, and sends none. */
-    void lookUp(Progress progress) {
+    /** Asks for the receipts of those entries in doubt that {@code worthAsking} picks, and sends none. */
+    void lookUp(UnaryOperator<List<Word>> worthAsking, Progress progress) {
         collect();
         List<Word> inDoubt = stores.look(() -> store.words().unproven().stream()
                 .map(Word::witness)
@@ -113,7 +114,7 @@ final class Sender {
                 .distinct()
                 .filter(word -> !onTheirWay.containsKey(word))
                 .toList());
-        ask(inDoubt, progress, run -> Futures.await(bidding().lookUp(run)));
+        ask(worthAsking.apply(inDoubt), progress, run -> Futures.await(bidding().lookUp(run)));
     }
 
     /** Asks for each entry's row, after the settlement. */

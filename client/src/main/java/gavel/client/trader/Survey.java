@@ -40,6 +40,8 @@ final class Survey {
      * @param hidesExposure whether such an auction has a credit limit, so that validators cannot tell
      */
     record Reading(Optional<ClusterException> shortfall, Money unseen, boolean hidesExposure) {
+        private static final Reading LATE = failed("too few validators have answered so far");
+
         Reading(Optional<ClusterException> shortfall) {
             this(shortfall, Money.ZERO, false);
         }
@@ -107,26 +109,19 @@ final class Survey {
 
     /** The time starts anew while the line holds up an honest validator's answer. */
     static Reading awaitOnAnyLine(CompletableFuture<Reading> read, Duration patience) {
-        Duration left = patience;
-        while (true) {
-            Reading reading = await(read, left);
-            left = patience.minus(SlowLine.sinceSeen());
-            if (read.isDone() || !left.isPositive() || Thread.currentThread().isInterrupted()) {
-                return reading;
-            }
-        }
+        return await(SlowLine.orTimeout(read.copy(), patience));
     }
 
     static Reading await(CompletableFuture<Reading> read, Duration patience) {
         try {
             return read.get(patience.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException _) {
-            return Reading.failed("too few validators have answered so far");
+            return Reading.LATE;
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return Reading.failed("the wait for the validators was interrupted");
-        } catch (ExecutionException _) {
-            return Futures.join(read);
+        } catch (ExecutionException e) {
+            return e.getCause() instanceof TimeoutException ? Reading.LATE : Futures.join(read);
         }
     }
 

@@ -79,6 +79,10 @@ public final class SlotPrefixes {
         return new SlotPrefixes(Arrays.copyOf(merged, count + size() - from));
     }
 
+    public SlotPrefixes minus(SlotPrefixes some) {
+        return new SlotPrefixes(Arrays.stream(prefixes).filter(prefix -> !some.has(prefix)));
+    }
+
     public SlotPrefixes within(BitSet groups) {
         return within(groups, NONE);
     }
