@@ -10,3 +10,5 @@ Found by a model reviewer.
 passed over, since other programs share the variable. It cost nothing.
 
 **Tests.** `DialerTest.thisMachineAndTheExceptionsAreReachedDirectly` and `web/test/proxy.test.ts`.
+
+**A second fix.** A model tester saw that Java took `192.168/16` for the range around 192.0.0.168, while TypeScript passed over it. Both now pass over it, and the same tests have that entry.

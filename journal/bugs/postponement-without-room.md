@@ -24,7 +24,7 @@ To ask how much room there is just then was rejected, since bids can take it bet
 A second reader, a model, saw that the new close is one. So `postpone`'s cancellation names it, and validators keep the lots' room from bids and other listings until then, until the name is listed, or until a plain `cancel`.
 Other auctions have no less room than before the cancellation.
 
-4.0.0 cannot read that order, so an auction with its rules has only the first fix. So does a process that jumped over the cancellation to a snapshot.
+4.0.0 cannot read that order, so an auction with its rules has only the first fix.
 
 One order that both cancels and lists was not built. Held through an outage, it could be logged after its new close, settle with no bids and publish the reserves.
 

@@ -143,7 +143,12 @@ test("a bid typed at the desk is sealed, and wins on the board", async () => {
 });
 
 test("pages fit a phone", async () => {
-  const pages = { "": "Bidding", [`#/auctions/${today}`]: "Unsold", [`#/auctions/${today}/lots/0`]: "Revealed set" };
+  const pages = {
+    "": "Bidding",
+    [`#/auctions/${today}`]: "Unsold",
+    [`#/auctions/${today}/lots/0`]: "Revealed set",
+    "#/auctions/00": "One from before a handover",
+  };
   for (const [link, text] of Object.entries(pages)) {
     const board = await market.open(market.board() + link, PHONE);
     await see(board, text);

@@ -37,7 +37,10 @@ function Page({ source, pulse, link }: { source: Source; pulse: Pulse; link: str
       <>
         {wanted && pulse.auctions && (
           <Notice tone="wait">
-            {serverOf(source.cluster, pulse) ? "This validator lists no such auction." : "No such auction is listed."}
+            {serverOf(source.cluster, pulse)
+              ? "This validator lists no such auction."
+              : "This cluster lists no such auction."}{" "}
+            One from before a handover is on the boards of the validators that held it.
           </Notice>
         )}
         <AuctionsPage source={source} pulse={pulse} />

@@ -1,6 +1,7 @@
 package gavel.cli;
 
 import gavel.client.ClusterException;
+import gavel.node.store.Archive;
 import gavel.protocol.file.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +44,7 @@ public final class Errors {
     public static Failure explain(Throwable error) {
         return switch (error) {
             case Failure failure -> failure;
-            case CompletionException _, ExecutionException _, UncheckedIOException _
+            case CompletionException _, ExecutionException _, UncheckedIOException _, Archive.UnusableFileException _
             when error.getCause() != null -> explain(error.getCause());
             case NoSuchFileException e -> new Failure(Exit.BAD_INPUT, e.getFile() + " does not exist");
             case FileAlreadyExistsException e -> new Failure(Exit.BAD_INPUT, e.getFile() + " already exists");

@@ -28,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -82,6 +83,8 @@ public final class Gavel {
     boolean json;
 
     public static void main(String[] args) {
+        // Every message is in English, so its numbers must be too.
+        Locale.setDefault(Locale.ENGLISH);
         // The launcher keeps words that may be amounts out of the command line.
         Stream<String> hidden = IntStream.iterate(args.length, place -> place + 1)
                 .mapToObj(place -> System.getenv("GAVEL_WORD_" + place))

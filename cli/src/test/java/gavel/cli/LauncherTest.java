@@ -114,6 +114,23 @@ class LauncherTest {
         assertThat(gavel.waitFor()).isZero();
     }
 
+    @Test
+    void englishMessagesHaveEnglishNumbersOnAGermanHost() throws Exception {
+        Process gavel = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Duser.language=de",
+                        "--add-exports=java.base/jdk.internal.module=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Gavel.class.getName(),
+                        "simulate",
+                        "--days=1")
+                .redirectErrorStream(true)
+                .start();
+        assertThat(gavel.inputReader().readAllAsString()).containsPattern("faults in \\d+(,\\d{3})+ events");
+        assertThat(gavel.waitFor()).isZero();
+    }
+
     /** What the launcher gives to a Java of this release, with the options files read in. */
     private static List<String> validatorFlags(Path home, int release) throws Exception {
         return launcher(home, release, PRINT_FLAGS).start().inputReader().readAllLines();

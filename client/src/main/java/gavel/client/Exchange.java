@@ -413,8 +413,10 @@ public final class Exchange {
                     false,
                     "the order is dated before all that the ledger remembers, so whether it took effect is not known: check this machine's clock");
         }
-        if (said.outcome() instanceof Outcome.Refused refused
-                && (refused.refusal() == Refusal.NO_ROOM || refused.refusal() == Refusal.NOT_UPGRADED)) {
+        if (!said.proven()
+                && said.outcome() instanceof Outcome.Refused refused
+                && List.of(Refusal.NO_ROOM, Refusal.NOT_UPGRADED, Refusal.TOO_MANY_AUCTIONS)
+                        .contains(refused.refusal())) {
             // The log has not decided it, and a validator that judged otherwise may have passed it on.
             throw new ClusterException(false, refused.refusal().explanation());
         }

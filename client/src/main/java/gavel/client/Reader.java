@@ -30,6 +30,7 @@ import gavel.protocol.tally.Summary;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -326,7 +327,30 @@ public final class Reader {
 
     /** One account's rows. Validators go through their whole shard for them, so it is slow. */
     public CompletableFuture<List<RevealedRow>> rows(CertifiedResult result, String account, SigningKey key) {
-        return new Revealed(client, result.result().summary(), new Credential.Key(key)).ofAccount(account);
+        return Futures.orElse(
+                new Revealed(client, result.result().summary(), new Credential.Key(key)).ofAccount(account),
+                ClusterException.Archived.class::isInstance,
+                () -> Futures.then(listing(result.auction()), listing -> sift(result, listing, account)));
+    }
+
+    /** Too few validators have the rows to vouch for an account's. One is enough to prove all of them, if they are public. */
+    private CompletableFuture<List<RevealedRow>> sift(CertifiedResult result, Listing listing, String account) {
+        if (listing.isConfidential()) {
+            throw new ClusterException.Archived();
+        }
+        List<RevealedRow> own = new ArrayList<>();
+        List<LotResult> lots = result.result().lots();
+        return Futures.map(
+                new Revealed(client, result.result().summary(), credential)
+                        .rows(
+                                cluster.shardOf(account),
+                                0,
+                                lots.size() - 1,
+                                lots::get,
+                                run -> run.stream()
+                                        .filter(row -> row.account().equals(account))
+                                        .forEach(own::add)),
+                _ -> own);
     }
 
     /** What anyone may know of the bids on a confidential auction's lot. {@link Bulletin#of} gives the same from public rows. */

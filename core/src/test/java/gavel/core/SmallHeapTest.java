@@ -15,6 +15,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
@@ -332,6 +333,35 @@ class SmallHeapTest {
         assertThat(offer(1, 2 * LOTS / 3)).isEqualTo(NO_ROOM);
         assertThat(offer(1, 1)).isInstanceOf(Outcome.Listed.class);
         assertThat(up.get(1).log().keptLots()).isEqualTo(2 * LOTS / 3);
+    }
+
+    @Test
+    void norItsPlaceAmongTheUnsettledAuctions() {
+        order(new Instruction.Cancel(list(1, Duration.ofHours(1)), Optional.of(Long.MAX_VALUE), "postponed"));
+        IntStream.range(1, Ledger.MAX_UNSETTLED).forEach(_ -> list(1, Duration.ofHours(1)));
+        assertThat(offer(1, 1)).isEqualTo(new Outcome.Refused(Refusal.TOO_MANY_AUCTIONS, ""));
+        auctions.clear();
+        assertThat(offer(1, 1)).isInstanceOf(Outcome.Listed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewDiskKeepsThatRoomTooUnlessTheListingHasComeAndGone(boolean listedAgain) {
+        order(new Instruction.Cancel(list(3, Duration.ofHours(1)), Optional.of(Long.MAX_VALUE), "postponed"));
+        if (listedAgain) {
+            auctions.clear();
+            order(new Instruction.Cancel(list(3, Duration.ofHours(2)), "called off"));
+        }
+        // The snapshot is the one before the last settled auction.
+        for (int day = 0; day < 2; day++) {
+            list(1, Duration.ofSeconds(2));
+            agenda.runFor(Duration.ofSeconds(5));
+        }
+        stop();
+        start(SMALL, VirtualHost.emptyDisk(), false);
+        agenda.runFor(Duration.ofSeconds(10));
+        assertThat(up.get(SMALL).log().holdsHistory()).isTrue();
+        assertThat(up.get(SMALL).log().keptLots()).isEqualTo(listedAgain ? 0 : 3);
     }
 
     @Test

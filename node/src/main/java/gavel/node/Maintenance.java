@@ -81,14 +81,17 @@ public final class Maintenance implements AutoCloseable {
         return file;
     }
 
-    /** Fetches the rows that name winners from {@code shelf}, where 4.0.0 or a new disk has left the store without them. */
-    public void regainWinners(Path shelf) throws IOException {
-        for (Ended auction : ledger().ended()) {
-            Path file = file(auction, shelf);
-            if (archive.hasTakenRows(auction.id()) && Presence.exists(file) && needsRows(auction)) {
-                archive.copyRowsIn(file, auction.id());
-            }
-        }
+    /** The archived auctions that 4.0.0 or a new disk has left without the rows that name their winners, if {@code shelf} has their files. */
+    public List<Ended> lackingWinners(Path shelf) {
+        return ledger().ended().stream()
+                .filter(auction -> archive.hasTakenRows(auction.id())
+                        && Presence.exists(file(auction, shelf))
+                        && needsRows(auction))
+                .toList();
+    }
+
+    public void regainWinners(Ended auction, Path shelf) throws IOException {
+        archive.copyRowsIn(file(auction, shelf), auction.id());
     }
 
     public Archive.Manifest restore(Path file) throws IOException {

@@ -180,15 +180,16 @@ public final class Node implements AutoCloseable {
         Group.warmUp();
         Seat seat = Seat.read(config);
         Jvm.whyNoVectors().ifPresent(seat.site().log(Node.class)::warn);
-        Node node = new Node(
-                new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share()),
-                new DataFolder(config.data()).open(seat.cluster(), seat.site().self()),
-                wrap,
-                inbound,
-                requests);
-        node.hasRoom = node.monitor
-                .recovered()
-                .thenRunAsync(new DamagedCopies(node.database.folder())::makeRoom, Thread::startVirtualThread);
+        Seat adjusted = new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share());
+        Database database =
+                new DataFolder(config.data()).open(seat.cluster(), seat.site().self());
+        boolean isFilled = Recovery.isFilled(database);
+        Node node = new Node(adjusted, database, wrap, inbound, requests);
+        node.hasRoom = isFilled
+                ? node.monitor.recovered()
+                : node.monitor
+                        .recovered()
+                        .thenRunAsync(new DamagedCopies(database.folder())::makeRoom, Thread::startVirtualThread);
         return node;
     }
 

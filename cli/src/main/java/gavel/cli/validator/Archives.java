@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,13 +37,14 @@ final class Archives {
     private Archives() {}
 
     /** What has moved stays so, and a repeat would not name it. */
-    private static Failure after(List<Moved> moved, Function<Moved, String> line, Exception cause) {
-        Failure failure = Errors.explain(cause);
+    private static Failure after(List<Moved> moved, Function<Moved, String> line, List<Exception> causes) {
+        List<Failure> failures = causes.stream().map(Errors::explain).toList();
         return new Failure(
-                failure.exit(),
-                moved.stream()
-                        .map(one -> "\nBut " + line.apply(one))
-                        .collect(Collectors.joining("", failure.getMessage(), "")));
+                failures.getLast().exit(),
+                Stream.concat(
+                                failures.stream().map(Failure::getMessage),
+                                moved.stream().map(one -> "But " + line.apply(one)))
+                        .collect(Collectors.joining("\n")));
     }
 
     @Command(
@@ -66,6 +68,12 @@ final class Archives {
                 description = "How many of the latest ended auctions stay in the store. Default: ${DEFAULT-VALUE}.")
         private int keep;
 
+        private final List<Exception> failures = new ArrayList<>();
+
+        private interface Step {
+            void run() throws IOException;
+        }
+
         @Override
         protected Exit run() throws IOException {
             if (keep < 0) {
@@ -77,15 +85,21 @@ final class Archives {
                 List<Ended> old = ended.subList(0, Math.max(0, ended.size() - keep));
                 try (ProgressBar bar = progress("Archiving", old.size() + 1L)) {
                     for (Ended auction : old) {
-                        moved.add(new Moved(auction.name(), auction.id(), store.archive(auction, folder)));
+                        passingOverItsFile(() ->
+                                moved.add(new Moved(auction.name(), auction.id(), store.archive(auction, folder))));
                         bar.step();
                     }
-                    store.regainWinners(folder);
+                    for (Ended auction : store.lackingWinners(folder)) {
+                        passingOverItsFile(() -> store.regainWinners(auction, folder));
+                    }
                     store.compact();
                     bar.step();
                 }
             } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
-                throw after(moved, Moved::out, e);
+                failures.add(e);
+            }
+            if (!failures.isEmpty()) {
+                throw after(moved, Moved::out, failures);
             }
             print(moved, out -> {
                 moved.forEach(one -> out.println(one.out()));
@@ -94,6 +108,15 @@ final class Archives {
                 }
             });
             return Exit.OK;
+        }
+
+        /** One bad file must not keep the others' room from being freed. */
+        private void passingOverItsFile(Step step) throws IOException {
+            try {
+                step.run();
+            } catch (Archive.UnusableFileException e) {
+                failures.add(e);
+            }
         }
     }
 
@@ -120,7 +143,7 @@ final class Archives {
                     bar.step();
                 }
             } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
-                throw after(moved, Moved::in, e);
+                throw after(moved, Moved::in, List.of(e));
             }
             print(moved, out -> moved.forEach(one -> out.println(one.in())));
             return Exit.OK;

@@ -106,13 +106,38 @@ class ArchivesTest {
     }
 
     @Test
-    void aProcessThatHasRecoveredDeletesADamagedStoreWhoseRoomItNeeds() throws Exception {
+    void aProcessThatHasRecoveredDeletesADamagedStoreOnlyIfARefillNeedsItsRoom() throws Exception {
         Path damaged = Files.createDirectory(store.resolveSibling("epoch-1.damaged-1"));
         try (var sparse = new RandomAccessFile(damaged.resolve("1.sst").toFile(), "rw")) {
             sparse.setLength(2 * Files.getFileStore(damaged).getUsableSpace());
         }
         admin.start(CONFIGS);
+        admin.stop(CONFIGS[0]);
+        assertThat(damaged).exists();
+
+        Folders.delete(store);
+        admin.start(CONFIGS[0]);
         eventually(() -> assertThat(damaged).doesNotExist());
+    }
+
+    @Test
+    void aDamagedFileKeepsOnlyItsOwnAuctionInTheStore() throws IOException {
+        admin.ok(UNARCHIVE + "@monday.zip");
+        admin.ok(ARCHIVE + CONFIGS[0]);
+        List<Path> files = Folders.walk(folder.resolve("shelf")).stream()
+                .filter(Files::isRegularFile)
+                .sorted()
+                .toList();
+        files.forEach(file -> admin.ok(UNARCHIVE + file));
+        Files.writeString(files.getFirst(), "no archive");
+
+        Administrator.Ran ran = admin.gavel(ARCHIVE + CONFIGS[0]);
+        assertThat(ran.text()).contains(files.getFirst() + " is damaged", "tuesday is now in");
+        assertThat(ran.exit()).isEqualTo(2);
+        assertThat(files.getFirst()).hasContent("no archive");
+
+        Files.delete(files.getFirst());
+        assertThat(admin.ok(ARCHIVE + CONFIGS[0])).contains("monday is now in").doesNotContain("tuesday");
     }
 
     @Test

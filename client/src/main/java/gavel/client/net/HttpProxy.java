@@ -58,10 +58,12 @@ public record HttpProxy(String host, int port, Optional<PasswordAuthentication> 
 
     private static boolean isInRange(InetAddress address, String range) {
         String[] parts = range.split("/", 2);
+        // The JDK would take 192.168 for 192.0.0.168.
+        InetAddress start = NetUtil.createInetAddressFromIpAddressString(parts[0]);
         try {
-            return new IpSubnetFilterRule(
-                            InetAddress.ofLiteral(parts[0]), Integer.parseInt(parts[1]), IpFilterRuleType.ACCEPT)
-                    .matches(new InetSocketAddress(address, 0));
+            return start != null
+                    && new IpSubnetFilterRule(start, Integer.parseInt(parts[1]), IpFilterRuleType.ACCEPT)
+                            .matches(new InetSocketAddress(address, 0));
         } catch (IllegalArgumentException _) {
             // Other programs share the variable, and may understand it.
             return false;

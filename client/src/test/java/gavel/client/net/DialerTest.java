@@ -97,7 +97,7 @@ class DialerTest {
     })
     void thisMachineAndTheExceptionsAreReachedDirectly(String host, boolean proxied) throws IOException {
         String exceptions = "other, .grid.example,a/b,10.0.0.0/99,one.example:7443,two.example:80,198.51.100.0/24,"
-                + "[2001:db8::1]:7443,fd00::/8";
+                + "[2001:db8::1]:7443,fd00::/8,192.0/16";
         assertThat(HttpProxy.to(host, 7443, Map.of("https_proxy", "proxy.example:3128", "NO_PROXY", exceptions))
                         .isPresent())
                 .isEqualTo(proxied);

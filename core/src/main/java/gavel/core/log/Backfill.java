@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -36,6 +37,7 @@ final class Backfill {
     private final Ledger ledger;
     private final LogArchive archive;
     private final Checkpoints checkpoints;
+    private final Consumer<Block> onFilledIn;
 
     /** By the height of the first block that is missing. */
     private final Fetcher<Long> fetcher;
@@ -45,11 +47,12 @@ final class Backfill {
     /** Whether it is looking for a gap or filling one. */
     private boolean busy;
 
-    Backfill(Self self, Ledger ledger, LogArchive archive, Checkpoints checkpoints) {
+    Backfill(Self self, Ledger ledger, LogArchive archive, Checkpoints checkpoints, Consumer<Block> onFilledIn) {
         this.self = self;
         this.ledger = ledger;
         this.archive = archive;
         this.checkpoints = checkpoints;
+        this.onFilledIn = onFilledIn;
         this.fetcher = new Fetcher<>(self, Timer.HISTORY_FETCH.duration(), this::sources, LogMessage.FetchHistory::new);
         this.whole = WHOLE.get(self.store()).orElse(new Whole(0, 0));
     }
@@ -86,7 +89,10 @@ final class Backfill {
     }
 
     private void store(List<Block> blocks) {
-        blocks.stream().filter(block -> block.height() <= ledger.height()).forEach(archive::put);
+        blocks.stream().filter(block -> block.height() <= ledger.height()).forEach(block -> {
+            archive.put(block);
+            onFilledIn.accept(block);
+        });
         busy = false;
         advance();
     }

@@ -21,6 +21,7 @@ import gavel.protocol.log.ViewProof;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
@@ -64,11 +65,11 @@ public final class ControlLog {
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
-        this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints);
         this.urgent = new UrgentOrders(self.store(), replica.ledger());
         this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
         this.adoption = new Adoption(self, replica.ledger(), pool::submit);
         this.postponements = new Postponements(self, replica.ledger(), entriesTaken);
+        this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints, postponements::onFilledIn);
         this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, postponements, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
@@ -88,7 +89,7 @@ public final class ControlLog {
 
     /** The lots of postponed auctions that have yet to be listed again. No bid may take their room. */
     public int keptLots() {
-        return postponements.keptLots();
+        return postponements.kept(Ended::lots, Set.of());
     }
 
     /** Whether the archive has the log up to this auction's end. After a jump to a snapshot, that takes a while. */

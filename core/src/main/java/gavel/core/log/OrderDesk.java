@@ -5,7 +5,9 @@ import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
+import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -19,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Takes the exchange's orders from the API, and answers each once the log has decided it. */
@@ -123,8 +127,8 @@ final class OrderDesk {
     }
 
     /**
-     * Keeps a listing out of the log if those with room for its lots are no quorum. The ledger cannot, since it knows
-     * neither heaps nor entries. A process that has the room itself only says busy, as the others' word may be a beat old.
+     * Keeps a listing out of the log if it would take a postponement's place, or those with room for its lots are no quorum. The
+     * ledger cannot, since it knows neither clocks nor heaps. A process that has the room itself only says busy, as the others' word may be a beat old.
      */
     private Optional<Refusal> lackOfRoom(Order order) {
         if (!(order.instruction() instanceof Instruction.ListAuction terms)
@@ -134,17 +138,20 @@ final class OrderDesk {
                 || postponements.haveRoomFor(terms.listing())) {
             return Optional.empty();
         }
-        int lots = Stream.of(
-                                ledger.unsettled().stream()
-                                        .map(Auction::listing)
-                                        .toList(),
-                                pool.listings(),
-                                List.of(terms.listing()))
-                        .flatMap(List::stream)
-                        .distinct()
-                        .mapToInt(listing -> listing.lots().size())
-                        .sum()
-                + postponements.keptLotsBeside(terms.listing().name());
+        List<Listing> listings = Stream.of(
+                        ledger.unsettled().stream().map(Auction::listing).toList(),
+                        pool.listings(),
+                        List.of(terms.listing()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        Set<String> names = listings.stream().map(Listing::name).collect(Collectors.toSet());
+        int keptPlaces = postponements.kept(_ -> 1, names);
+        if (keptPlaces > 0 && names.size() + keptPlaces > Ledger.MAX_UNSETTLED) {
+            return Optional.of(Refusal.TOO_MANY_AUCTIONS);
+        }
+        int lots = listings.stream().mapToInt(listing -> listing.lots().size()).sum()
+                + postponements.kept(Ended::lots, names);
         boolean fitsHere = lots <= ShardLimits.lotsThatFit(self.host().heapBytes(), entriesTaken.getAsInt());
         int withoutRoom = self.liveness().peersWithoutRoomFor(lots) + (fitsHere ? 0 : 1);
         return self.cluster().size() - withoutRoom >= self.cluster().quorum()

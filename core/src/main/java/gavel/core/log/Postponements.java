@@ -14,8 +14,10 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Which cancelled auctions still have their room in this process, so that a listing can take their place. */
@@ -44,20 +46,13 @@ final class Postponements {
         KEPT.scan(self.store(), kept::add);
     }
 
-    /** The lots whose room no bid may take, though their auctions are cancelled. */
-    int keptLots() {
-        int lots = 0;
+    /** What no bid or other listing may take, though these auctions are cancelled. Those of the {@code listed} names are left out. */
+    int kept(ToIntFunction<Ended> room, Set<String> listed) {
+        int sum = 0;
         for (Kept one : kept) {
-            lots += lasts(one) ? one.auction().lots() : 0;
+            sum += lasts(one) && !listed.contains(one.auction().name()) ? room.applyAsInt(one.auction()) : 0;
         }
-        return lots;
-    }
-
-    int keptLotsBeside(String name) {
-        return kept.stream()
-                .filter(one -> lasts(one) && !one.auction().name().equals(name))
-                .mapToInt(one -> one.auction().lots())
-                .sum();
+        return sum;
     }
 
     /** A repeat may move the time or give the room up, but cannot take it back from bids. */
@@ -73,6 +68,12 @@ final class Postponements {
         }
     }
 
+    /** For a block that a jump to a snapshot had left out. */
+    void onFilledIn(Block block) {
+        onApplied(block);
+        release(one -> isOver(one) || !lastIfCancelled(one.auction().name()).equals(Optional.of(one.auction())));
+    }
+
     void onBlock() {
         for (; endedSeen < ledger.endedCount(); endedSeen++) {
             Ended ended = ledger.ended(endedSeen);
@@ -81,10 +82,7 @@ final class Postponements {
                 TAKEN.put(self.store(), entriesTaken.getAsInt(), ended.endedAt());
             }
         }
-        release(one -> !lasts(one)
-                || ledger.unsettled().stream()
-                        .anyMatch(other ->
-                                other.listing().name().equals(one.auction().name())));
+        release(this::isOver);
     }
 
     /**
@@ -122,6 +120,13 @@ final class Postponements {
         return kept.stream().anyMatch(one -> one.auction().id().equals(auction) && lasts(one));
     }
 
+    private boolean isOver(Kept one) {
+        return !lasts(one)
+                || ledger.unsettled().stream()
+                        .anyMatch(other ->
+                                other.listing().name().equals(one.auction().name()));
+    }
+
     private boolean lasts(Kept one) {
         return self.host().wallNs() < one.untilNs();
     }
@@ -131,8 +136,8 @@ final class Postponements {
         KEPT.put(self.store(), one, one.auction().endedAt());
     }
 
-    private void release(Predicate<Kept> isOver) {
-        for (Kept one : kept.stream().filter(isOver).toList()) {
+    private void release(Predicate<Kept> which) {
+        for (Kept one : kept.stream().filter(which).toList()) {
             kept.remove(one);
             KEPT.delete(self.store(), one.auction().endedAt());
         }

@@ -64,7 +64,12 @@ public final class Recovery {
         this.memoryFor = memoryFor;
         this.onHeard = onHeard;
         this.question = new Ask(nonce(self.host().random()), Optional.empty(), Optional.empty());
-        this.refilling = FILLED.get(self.store()).isEmpty();
+        this.refilling = !isFilled(self.store());
+    }
+
+    /** False for a store that was empty and has yet to get back what it held. */
+    public static boolean isFilled(Store store) {
+        return FILLED.get(store).isPresent();
     }
 
     /** Marks a new data folder as one that has lost nothing. */

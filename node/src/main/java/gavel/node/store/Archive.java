@@ -56,6 +56,15 @@ public final class Archive {
 
     public record Manifest(DataFolder.Owner owner, Digest auction, String name, long entries) {}
 
+    /** The file in an auction's place cannot be read, or is something else. It is left as it is, and concerns no other auction. */
+    public static final class UnusableFileException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        UnusableFileException(Exception cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
     private final StoreAccess database;
     private final DataFolder.Owner owner;
 
@@ -138,10 +147,14 @@ public final class Archive {
         }
     }
 
-    private void requireOwn(Path file, Digest auction) throws IOException {
-        Manifest found = read(file, (_, _) -> {});
-        if (!found.owner().equals(owner) || !found.auction().equals(auction)) {
-            throw new FileAlreadyExistsException(file.toString());
+    private void requireOwn(Path file, Digest auction) throws UnusableFileException {
+        try {
+            Manifest found = read(file, (_, _) -> {});
+            if (!found.owner().equals(owner) || !found.auction().equals(auction)) {
+                throw new FileAlreadyExistsException(file.toString());
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            throw new UnusableFileException(e);
         }
     }
 

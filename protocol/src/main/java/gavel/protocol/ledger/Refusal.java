@@ -16,7 +16,7 @@ public enum Refusal {
     LEDGER_FULL(
             "the ledger has reached its limit of accounts, auctions or withdrawn lots; a handover starts the count of auctions anew"),
     NAME_TAKEN("another unsettled auction has this name"),
-    TOO_MANY_AUCTIONS("too many auctions are unsettled"),
+    TOO_MANY_AUCTIONS("too many auctions are unsettled, or postponed and yet to be listed again"),
     AUCTION_ENDED("the auction has ended; list it under another name or close time"),
     UNKNOWN_AUCTION("no such auction is listed"),
     PAST_CLOSE_ENTRY("the auction's close entry is in the log, so it can no longer be cancelled"),
