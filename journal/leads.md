@@ -18,10 +18,5 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 
 **Operators**
 
-- One damaged file among the archives may stop every `archive` before it frees any room.
-- `account winnings` may fail on an archived auction whose rows only one of four validators has.
-- On a short disk a damaged store is deleted at any start, even if no refill is due.
-- A validator that jumps to a snapshot keeps no room for a postponement. Another listing can take the eighth place between `postpone`'s two orders.
-- After a handover, `gavel board` says that an old auction is not listed. On a German host, English messages have German numbers. Java and TypeScript read `NO_PROXY=192.0/16` differently.
 - On four cores that other work fills, `RehearsalTest.validatorsThatSitOnBidsAndAForgetfulNatCostNoBid` still fails. With a median wait of 2 s, one account's six bids from 5 to 7 s before the close missed while its later ones counted.
   A sitter may have held them, since a held bid's copies go only to a validator that is quick.
