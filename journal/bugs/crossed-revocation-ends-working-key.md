@@ -1,17 +1,18 @@
-# An older revocation that comes late ends the newer one's key (open)
+# An older revocation that came late ended the newer one's key
 
 **Found by** an independent model tester of the operator's tools.
 
-**How it shows.** In an outage one validator holds a revocation to the key K2, and others hold a later one to K3. K3's is logged, and a bid under it has a receipt. The first validator returns, K2's is logged as crossed,
-and the account has no key. The manual said to repeat the second, which is refused. A further key works at once, and the manual and the refusal now say so.
+**How it showed.** In an outage one validator holds a revocation to the key K2, and others hold a later one to K3. K3's is logged, and a bid under it has a receipt. The first validator returns, K2's is logged as crossed,
+and the account has no key. The repeat of the second command was refused, so the trader needed a further key.
 
-**Why the repeat is refused.** Swap the two commands: K3 came first, and K2 was given because K3 was stolen. The log has the same two orders with the same heights, and only their dates differ.
-An order that reaches few validators is dated by the exchange's clock and one validator's word, so dates prove nothing here. In that history a repeat of K3's command would admit a stolen key, and no repeat may do harm.
-Nor can the log hold K3 back, since nothing that is up knows of the other order.
+**Cause.** Any two revocations that were signed at one height [crossed](../bars.md#two-revocations-in-one-outage), since dates may be wrong, and the exchange may have been promised that either will hold.
 
-A repeat that comes before the late validator returns overtakes the older order, and K3 then stays.
+**Fix.** Under the rules of 5.0.0, one that comes after another with a later date is only overtaken. That breaks no promise, whatever the clocks did.
+A holder votes for no order on its topic with a later date, and a validator that has voted for one does not claim to hold it. So if the later date is logged first, fewer than n - q + 1 honest validators claimed the other.
+Its command has then said that it may miss, and must be given again.
 
-**Test.** `HeldBarsTest.evenIfItWasLoggedFirstAndTheOtherHasCrossedIt` is expected to fail.
+**Wrong guesses.** The first argument was that no rule may use dates. That holds only for admitting the one that comes second. Letting the late repeat admit K3 was rightly refused: with the commands swapped, it would admit a stolen key.
 
-**A second reader,** a model, agrees that the late repeat must be refused, but not that the orders must cross. One machine has a note of its earlier attempt, so its second command could repeat itself once it is logged. That is untried.
-By reading, an early repeat can do harm too: in the swapped history it overtakes K2, and the stolen K3 stays.
+**Cost.** If a clock went back between the two commands, and the second reached too few, it now does nothing until it is repeated. If the second has the older date and is logged first, the first still crosses it, since that one may have been promised.
+
+**Tests.** `HeldBarsTest.evenIfItWasLoggedFirstAndTheOtherCameAfterIt`, the case after it, and `OvertakenOrdersTest.unlessTheOneThatComesSecondHasTheOlderDate`.

@@ -100,9 +100,9 @@ class BarsTest {
     @Test
     void afterCrossedRevocationsALateOneDoesNotSayThatOldKeysCount() {
         list("day", NOON);
-        Order crossing = market.order(ledger.height(), revoke(3));
+        long height = ledger.height();
         give(revoke(2));
-        log(crossing);
+        assertThat(log(market.order(height, revoke(3)))).isEqualTo(new Outcome.Crossed());
         ledger.apply(List.of(market.close("day", 0)));
 
         assertThat(give(revoke(3))).isEqualTo(barred(false, ids("day"), ids()));

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
@@ -135,15 +136,28 @@ class HeldBarsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the first may have been given because the second one's key was stolen",
-            withExceptions = AssertionError.class)
-    void evenIfItWasLoggedFirstAndTheOtherHasCrossedIt() {
+    void evenIfItWasLoggedFirstAndTheOtherCameAfterIt() {
         for (Order order : List.of(signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN), signed(CLOSE_NS - 3, HEIGHT, REVOKE))) {
             var _ = order(order);
         }
         var _ = order(signed(CLOSE_NS - 1, net.log(1).ledger().height(), REVOKE_AGAIN));
         assertThat(onceCut(3)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    /** Its date may be wrong, and the logged one's key stolen. So the exchange must not be told that it will hold. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tooFewClaimToHoldOneThatALaterDateWillOvertake(boolean isLogged) {
+        net.lose = packet -> packet.to().validator() > 5
+                || (!isLogged && packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT);
+        Order later = signed(CLOSE_NS - 2, HEIGHT, REVOKE_AGAIN);
+        IntStream.rangeClosed(1, 5).forEach(validator -> net.log(validator).submit(later));
+        net.msUntil(() -> IntStream.rangeClosed(1, 5)
+                .mapToObj(net::log)
+                .allMatch(log -> isLogged
+                        ? log.ledger().decided(later).isPresent()
+                        : log.state().lock().isPresent()));
+        assertThat(hold(signed(CLOSE_NS - 3, HEIGHT, REVOKE), 1, 2, 3, 4, 5)).containsOnly(false);
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Command;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** An attempt waits somewhere while its repeat and further orders are decided, and is logged last. */
@@ -42,7 +44,7 @@ class OvertakenOrdersTest {
         WITH_THE_HEIGHT_AND_A_FAST_CLOCK
     }
 
-    private final Market market = new Market(KEYS);
+    private Market market = new Market(KEYS);
     private Ledger ledger = new Ledger(market.cluster);
 
     @BeforeEach
@@ -70,8 +72,11 @@ class OvertakenOrdersTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"WITH_THE_HEIGHT", "WITH_THE_HEIGHT_AND_A_FAST_CLOCK"})
-    void twoRevocationsSignedAtOneHeightLeaveNoKeyUntilAThird(Signer signer) {
+    @CsvSource({"V4, WITH_THE_HEIGHT", "V4, WITH_THE_HEIGHT_AND_A_FAST_CLOCK", "V5, WITH_THE_HEIGHT_AND_A_FAST_CLOCK"})
+    void twoRevocationsSignedAtOneHeightLeaveNoKeyUntilAThird(Edition rules, Signer signer) {
+        market = new Market(TestCluster.of(4, 3, 1, rules));
+        ledger = new Ledger(market.cluster);
+        enrolAlice();
         Order crossing = sign(signer, new Instruction.Revoke("alice", key(2)));
         Order stray = sign(signer, new Instruction.Revoke("alice", key(4)));
         give(new Instruction.Revoke("alice", key(3)));
@@ -84,6 +89,17 @@ class OvertakenOrdersTest {
                 .isEqualTo(new Outcome.Refused(Refusal.KEY_TAKEN, "alice"));
         give(crossing.instruction());
         assertThat(ledger.account("alice").orElseThrow().key()).isEqualTo(key(2));
+    }
+
+    @Test
+    void unlessTheOneThatComesSecondHasTheOlderDate() {
+        Order older = sign(Signer.WITH_THE_HEIGHT, new Instruction.Revoke("alice", key(2)));
+        give(new Instruction.Revoke("alice", key(3)));
+        assertThat(log(older)).isEqualTo(OVERTAKEN);
+        assertThat(ledger.account("alice").orElseThrow().key()).isEqualTo(key(3));
+
+        give(older.instruction());
+        assertThat(ledger.isRevoked(key(3))).isTrue();
     }
 
     @Test

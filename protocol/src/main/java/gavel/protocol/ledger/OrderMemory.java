@@ -86,6 +86,10 @@ public final class OrderMemory {
                         .allMatch(other -> other.outcome() instanceof Outcome.Barred barred && !barred.repeated());
     }
 
+    boolean isOvertakenByALaterDate(Order order) {
+        return decidedSince(order).stream().anyMatch(other -> other.issuedNs() > order.issuedNs());
+    }
+
     private List<Decided> decidedSince(Order order) {
         return decidedOn(order.instruction().topic()).stream()
                 .filter(other -> order.precedes(other.issuedNs(), other.height()))

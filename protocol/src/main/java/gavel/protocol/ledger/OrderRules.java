@@ -3,6 +3,7 @@ package gavel.protocol.ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
@@ -100,9 +101,13 @@ final class OrderRules {
         };
     }
 
-    /** Revocations that wait out one outage have the same height, so nothing sure says which was given last. */
+    /**
+     * Revocations that wait out one outage have the same height, so nothing sure says which was given last. But holders of one vote
+     * for none with a later date. If such a one is logged first, too few held this for the exchange to have been promised anything.
+     */
     private boolean crosses(Order order, String account, VerifyingKey key) {
         return orders.isOvertakenOnlyByBars(order)
+                && !(ledger.rules().has(Edition.V5) && orders.isOvertakenByALaterDate(order))
                 && !accounts.named(account).orElseThrow().key().equals(key);
     }
 
