@@ -227,6 +227,16 @@ class HeldBarsTest {
     }
 
     @Test
+    void evenIfOnlyOneOfItsHoldersIsThenUp() {
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
+        net.runMs(11_000);
+        net.start(1, 2, 3, 4);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a liar can pass an order on as one that it has held since before the close",
             withExceptions = AssertionError.class)
