@@ -50,7 +50,7 @@ Both are signed at one height, so the first to be logged used to overtake the se
 Validators that hold one order each see the same two orders whichever was given first. So no rule without a clock can admit one of the keys. Revoking both keeps what each
 command promised, and it removed two rules: the one about dates, and the one by which a holder of both withheld its word. The price is that the exchange
 must repeat its command when the quorum is back, which the command has always told it to do. Leaders still propose the older date first, so with a right clock the second key is unused and
-the repeat admits it. With a wrong one it is revoked, and the trader needs a third.
+the repeat admits it. With a wrong one it is revoked, and the trader needs a third. Since 5.0.0, [an older date that comes second](bugs/crossed-revocation-ends-working-key.md) does not cross.
 
 An account with no key would have needed a new case in the book, the tally and both clients. It gets a key made of hashes instead, under which nobody can sign.
 
