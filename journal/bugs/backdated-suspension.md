@@ -36,3 +36,11 @@ If that validator is honest, the order counts, and if it stays down, it does not
 Witnesses would make the exchange prepare before the outage is 10 s old, and need a partition that suits it. For that they would cost every order that reaches fewer than 7 validators.
 
 Another reader, a model, agrees that no design stops a late choice among orders that were signed in time, even with 14 holders. But the marked test makes its order up after the close, which witnesses would stop. So that has a fix, which is untried.
+
+## An attempt that failed
+
+If a quorum lacks an order, nobody was promised it. So a build had validators neither take nor vote for such an order from a peer until a cut had waited 3 s for the log, which holders bring about by withholding their votes.
+That needs no witnesses and no new message. The marked test passed, and so did `evenIfOnlyOneOfItsHoldersIsThenUp`.
+
+With only a quorum up the liar's order still counted, since one withheld vote then keeps the cut out. That is how an outage ends, so the bug would have stayed where it matters.
+It would also have cost 3 s of the result after an honest order, and most orders that fewer than 8 hold. It was taken out. The witnesses have still not been built.

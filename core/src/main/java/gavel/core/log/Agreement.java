@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,6 @@ final class Agreement {
     private final Links links;
     private final Pool pool;
     private final UrgentOrders urgent;
-    private final Predicate<Command> doubts;
     private final Views views;
     private final Consumer<Block> apply;
     private final Candidates candidates;
@@ -84,15 +82,7 @@ final class Agreement {
     private Round round;
 
     Agreement(
-            Self self,
-            Chain chain,
-            Proofs proofs,
-            Links links,
-            Pool pool,
-            UrgentOrders urgent,
-            Predicate<Command> doubts,
-            Consumer<Block> apply) {
-        this.doubts = doubts;
+            Self self, Chain chain, Proofs proofs, Links links, Pool pool, UrgentOrders urgent, Consumer<Block> apply) {
         this.self = self;
         this.chain = chain;
         this.proofs = proofs;
@@ -303,7 +293,6 @@ final class Agreement {
                 .get(header.commands())
                 .filter(body -> proofs.lock().isPresent()
                         || !(urgent.precede(body)
-                                || body.commands().stream().anyMatch(doubts)
                                 || body.commands().stream().anyMatch(chain.ledger()::mustWait)
                                 || body.commands().stream().anyMatch(Command::isRetired)))
                 .ifPresent(body -> {

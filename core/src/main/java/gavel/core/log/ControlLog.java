@@ -73,7 +73,7 @@ public final class ControlLog {
         this.orders = new OrderDesk(self, replica.ledger(), archive, pool, adoption, postponements, entriesTaken);
         this.reads = new ReadBarrier(self, replica.ledger(), proofs);
         this.agreement = self.shard() == 0
-                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::doubts, this::apply))
+                ? Optional.of(new Agreement(self, replica.chain(), proofs, links, pool, urgent, this::apply))
                 : Optional.empty();
         adopt(List.of(), () -> {});
         self.repeat(Timer.LOG_ROUND.duration(), this::tick);
@@ -187,8 +187,7 @@ public final class ControlLog {
 
     public void onMessage(Peer from, LogMessage message) {
         switch (message) {
-            case LogMessage.Submit(Command command) ->
-                agreement.filter(_ -> !doubts(command)).ifPresent(_ -> pool.onSubmit(from, command));
+            case LogMessage.Submit(Command command) -> agreement.ifPresent(_ -> pool.onSubmit(from, command));
             case LogMessage.Offer(Digest subject) -> agreement.ifPresent(_ -> pool.onOffer(from, subject));
             case LogMessage.FetchCommand(Digest subject) -> pool.onFetch(from, subject);
             case LogMessage.Propose proposal -> agree(from, it -> it.onPropose(from.validator(), proposal));
@@ -229,14 +228,6 @@ public final class ControlLog {
             case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
             case LogMessage.Knows word -> adoption.onKnows(from, word);
         }
-    }
-
-    /** A peer's order that may be backdated is let in only once its holders have kept a cut out of the log for a while. */
-    private boolean doubts(Command command) {
-        return command instanceof Order order
-                && orders.mayBeBackdated(order)
-                && !urgent.covers(order)
-                && pool.cutWaitNs() < 2 * Timer.LEADER_WAIT.ns();
     }
 
     private void agree(Peer from, Consumer<Agreement> step) {

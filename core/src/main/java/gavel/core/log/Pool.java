@@ -191,14 +191,6 @@ final class Pool {
         return due().mapToLong(entry -> nowNs - entry.sinceNs).max();
     }
 
-    long cutWaitNs() {
-        long nowNs = self.host().monotonicNs();
-        return due().filter(entry -> entry.command instanceof Command.Close)
-                .mapToLong(entry -> nowNs - entry.sinceNs)
-                .max()
-                .orElse(0);
-    }
-
     /** Whether a cut or a hold is waiting. */
     boolean holdsUpResult() {
         return due().anyMatch(
