@@ -48,7 +48,7 @@ down. After that a batch comes out of its account's kept room, which is sure to 
 
 ## Lots
 
-The first 56,250 lots of all unsettled auctions take no room, or a 160th of a smaller heap's limit. Each further lot counts as two entries.
+The first 56,250 lots of all unsettled auctions take no room, or a 160th of a smaller heap's limit. Each further lot counts as five entries.
 A listing of those is taken only if a quorum of the first shard would still have room to withdraw every entry that it holds. Otherwise it is
 answered `no_room` and stays out of the log, so a later listing cannot take the room that withdrawals need. A postponement is always taken, unless its
 room is gone between its two orders: to a new listing, or to bids that take a sixteenth of the limit. With smaller heaps and other auctions open it may add only a 160th of the limit, and `postpone` refuses more before it cancels anything.

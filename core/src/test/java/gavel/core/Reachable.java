@@ -45,6 +45,18 @@ public final class Reachable {
         return seen.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
+    /** The least that all of it takes, with references of 4 bytes. A string counts as UTF-16, as one with a euro sign is. */
+    public static long bytes(Object... roots) {
+        return from(Object.class, roots).stream()
+                .mapToLong(object -> switch (object) {
+                    case String text -> 40 + 2L * text.length();
+                    case byte[] bytes -> 16L + bytes.length;
+                    case Collection<?> all -> 16 + 4L * all.size();
+                    default -> 16 + 4L * FIELDS.get(object.getClass()).size();
+                })
+                .sum();
+    }
+
     private static Stream<?> referents(Object object) {
         return switch (object) {
             case Collection<?> all -> all.stream();

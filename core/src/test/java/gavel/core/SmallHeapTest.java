@@ -2,6 +2,7 @@ package gavel.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.host.HeapSpace;
 import gavel.core.host.Peer;
 import gavel.core.lane.Held;
 import gavel.core.lane.ShardLimits;
@@ -14,12 +15,15 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.market.Product;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,11 +37,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
@@ -61,6 +67,7 @@ class SmallHeapTest {
     private final List<Fetched> fetches = new ArrayList<>();
     private BiPredicate<Peer, Message> withheld = (_, _) -> false;
     private Optional<Digest> heldBack = Optional.empty();
+    private IntFunction<Listing.Lot> lotAt = lot -> Listing.Lot.named("lot-" + lot);
 
     @BeforeEach
     void begin() {
@@ -228,6 +235,30 @@ class SmallHeapTest {
         assertThat(offer(1, 2 * AT_A_PINCH)).isEqualTo(NO_ROOM);
         assertThat(up.values()).noneMatch(Validator::outgrown);
         assertThat(up.values()).allMatch(it -> it.log().ledger().unsettled().isEmpty());
+    }
+
+    @Test
+    void asManyLotsAsAreTakenFitWithEveryFieldAtItsLongest() {
+        shrinkAllHeaps();
+        lotAt = SmallHeapTest::longest;
+        assertThat(offer(1, LOTS + ShardLimits.freeLotsIn(HEAP_BYTES) + 1)).isEqualTo(NO_ROOM);
+        assertThat(offer(1, LOTS)).isInstanceOf(Outcome.Listed.class);
+
+        Auction held = up.get(1).log().ledger().unsettled().iterator().next();
+        Listing asReceived = Wire.decode(Listing.class, Wire.encode(held.listing()));
+        assertThat(Reachable.bytes(asReceived, held.reserves()))
+                .isLessThan(HEAP_BYTES - HeapSpace.workingBytes(HEAP_BYTES));
+    }
+
+    @Test
+    void soDoesOneMoreListingWhileItIsJudged() {
+        assertHoldsAllItsLotsAndTheNextListing(256 << 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a listing is decoded before its room is judged", withExceptions = AssertionError.class)
+    void alsoInAHeapOf128Mb() {
+        assertHoldsAllItsLotsAndTheNextListing(128 << 20);
     }
 
     @Test
@@ -429,6 +460,27 @@ class SmallHeapTest {
                 .isTrue();
     }
 
+    private static Listing.Lot longest(int lot) {
+        return new Listing.Lot(
+                "€%061d".formatted(lot),
+                Optional.of(new Product(
+                        Optional.of(Product.MAX_MW),
+                        Product.MAX_MINUTES,
+                        Optional.of("2027-03-28T02:00:00+01:00"),
+                        Optional.of("€%061d".formatted(lot)),
+                        Optional.of("%016d".formatted(lot)))),
+                Optional.of(Money.MAX),
+                Money.ZERO,
+                Money.MAX);
+    }
+
+    /** Those that are taken, and the largest listing as a client and as a peer bring it. */
+    private static void assertHoldsAllItsLotsAndTheNextListing(long heapBytes) {
+        long lots = ShardLimits.lotsThatFit(heapBytes, 0) + 2L * Listing.MAX_LOTS_WITH_PRODUCTS;
+
+        assertThat(HeapSpace.BYTES_PER_LOT * lots).isLessThan(heapBytes);
+    }
+
     private Outcome listAgainAfterManyBids(Optional<Long> newCloseNs) {
         Digest large = list(LOTS / 2, Duration.ofHours(1));
         Digest today = list(1, Duration.ofHours(1));
@@ -490,9 +542,7 @@ class SmallHeapTest {
         Listing listing = new Listing(
                 "day-" + auctions.size(),
                 agenda.nowNs() + open.toNanos(),
-                IntStream.range(0, lots)
-                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
-                        .toList());
+                IntStream.range(0, lots).mapToObj(lotAt).toList());
         auctions.add(listing.id(KEYS.cluster()));
         Sealer sealer = new Sealer(KEYS.cluster(), auctions.getLast());
         return new Instruction.ListAuction(listing, sealer.reserves(Collections.nCopies(lots, Money.ZERO), random));

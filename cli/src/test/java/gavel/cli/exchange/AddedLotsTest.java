@@ -24,7 +24,7 @@ class AddedLotsTest {
 
     @Test
     void anAuctionThatIsAloneMayTakeTheWholeLimit() {
-        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 8_000)).isEmpty();
-        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 8_001)).isPresent();
+        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 3_200)).isEmpty();
+        assertThat(AddedLots.objection(SMALL_LIMIT, true, 2_000, 3_201)).isPresent();
     }
 }

@@ -40,8 +40,8 @@ public final class HeapSpace {
 
     private static final int BYTES_PER_ACCOUNT = 300;
 
-    /** A lot's name, reserve and result. */
-    private static final int BYTES_PER_LOT = 800;
+    /** A lot with every field at its longest, and its reserve and result. */
+    public static final int BYTES_PER_LOT = 1_500;
 
     /** How full the tables and the entries may make the rest of the heap. It is just more than a standard day takes. */
     private static final int PERCENT_WITH_BODIES = 55;

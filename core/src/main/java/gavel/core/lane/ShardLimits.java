@@ -2,6 +2,7 @@ package gavel.core.lane;
 
 import static gavel.core.host.HeapSpace.workingBytes;
 
+import gavel.core.host.HeapSpace;
 import gavel.core.host.Self;
 import gavel.protocol.close.Cut;
 import gavel.wire.Digest;
@@ -20,10 +21,7 @@ public final class ShardLimits {
     /** Even on a slow machine a lane may have so many in flight, unchecked or in a chunk that is not whole. */
     private static final int LEAST_UNSHARED_PER_OWNER = 8_192;
 
-    /** A lot's name, reserve and result take about as much memory as so many entries. */
-    public static final int ENTRIES_PER_LOT = 2;
-
-    /** So does a batch's header. */
+    /** A batch's header takes about as much memory as so many entries. */
     public static final int ENTRIES_PER_BATCH = 3;
 
     /** An owner opens one lane in an auction for each boot in which it takes a bid. */
@@ -51,6 +49,9 @@ public final class ShardLimits {
 
     /** What stays on the heap of an entry and its withdrawals, once {@code HeapSpace} has moved their rows out. */
     private static final int HEAP_BYTES_PER_ENTRY = 300;
+
+    /** Any lot counts as so many. */
+    public static final int ENTRIES_PER_LOT = Math.ceilDiv(HeapSpace.BYTES_PER_LOT, HEAP_BYTES_PER_ENTRY);
 
     /** A batch's header, certificate and their like, which never leave the heap. */
     public static final int HEAP_BYTES_PER_BATCH = ENTRIES_PER_BATCH * HEAP_BYTES_PER_ENTRY;
