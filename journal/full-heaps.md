@@ -55,4 +55,5 @@ Nothing was archived. The first validator was measured with `jcmd` (`GC.class_hi
 | open files | 144 | 148 | 151 | 151 | 161 | 164 | 178 | 178 |
 
 The heap, the JVM's own memory, threads and sockets are level. Resident memory is level from day 60 to 240, and again from day 300, after a step of 25 MiB that was not traced.
-Open files are not level: the store keeps each blob file open, and gains one every 13 such days. By its settings that ends at 512, which the run did not reach. Nothing was changed.
+Open files are not level: the store keeps each blob file open, and gains one every 13 such days. That ends under 512, which this run did not reach.
+A store that was flushed 3,000 times, and then read whole, had 3,000 blob files and kept 502 open. `OpenFilesTest` shows the same with 600. So nothing was changed.
