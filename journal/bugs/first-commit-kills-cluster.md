@@ -9,4 +9,7 @@ No release has the fault. It came with b047fb92, the fix that weighs commits.
 
 **Fix.** `weigh` gives the key its number, as every sound entry does, and `ofKey` works for a key with no line. The other callers of `KeyTotals.find` only look things up, and take an absent key.
 
-**Test.** `CommitsTest.aCommitMayComeBeforeItsKeyHasAnyLine`, both of whose cases threw before. The simulator did not find this.
+**Test.** `CommitsTest.aCommitMayComeBeforeItsKeyHasAnyLine`, both of whose cases threw before.
+
+**The simulator** did not find this, since its allowances were up to 500 and a commit seldom came first. One day in twelve now has allowances of one to three, and sends commits ahead.
+With the fix undone, the second such day throws (seed 23). `PlantedBugTest` keeps that case.

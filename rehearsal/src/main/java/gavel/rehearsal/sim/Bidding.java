@@ -116,6 +116,16 @@ final class Bidding implements SimulatedClient.Front {
         }
     }
 
+    /** Sends each commit before the rush as well, when its key may have no other entry. */
+    void sendCommitsAhead() {
+        for (Bid commit :
+                sale.bids().stream().filter(bid -> bid.entry().isCommit(0)).toList()) {
+            agenda.at(
+                    sale.closesAtNs() - dice.nextLong(1800 * MS, 2600 * MS),
+                    () -> send(commit, dice.pick(fleet.inShard(commit.shard()))));
+        }
+    }
+
     @Override
     public long delayNs() {
         return dice.spanNs(1, 30);

@@ -78,7 +78,15 @@ final class Exchange {
     }
 
     void allow(long atNs, Trader trader) {
-        order(atNs, new Instruction.Allow(List.of(new Instruction.Allowance(trader.account(), dice.between(1, 500)))));
+        allow(atNs, List.of(trader), 500);
+    }
+
+    void allow(long atNs, List<Trader> traders, int mostBids) {
+        order(
+                atNs,
+                new Instruction.Allow(traders.stream()
+                        .map(trader -> new Instruction.Allowance(trader.account(), dice.between(1, mostBids)))
+                        .toList()));
     }
 
     void list(long atNs, Sale sale) {

@@ -125,7 +125,13 @@ public final class Simulation {
     private String heading() {
         return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale
                 + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "")
+                + (hasSmallAllowances() ? "; small allowances" : "")
                 + (hasUpgrade() ? "; upgrade" : "");
+    }
+
+    /** One in four of the days with sets. Most accounts then reach their allowance. */
+    private boolean hasSmallAllowances() {
+        return seed % 12 == 11;
     }
 
     private boolean hasUpgrade() {
@@ -192,6 +198,9 @@ public final class Simulation {
         exchange.enrol(market.traders());
         runUntil(20 * SECOND, exchange::isDone);
         exchange.credit(market.traders());
+        if (hasSmallAllowances()) {
+            exchange.allow(0, market.traders(), 3);
+        }
         runUntil(25 * SECOND, exchange::isDone);
     }
 
@@ -215,6 +224,9 @@ public final class Simulation {
             Bidding bidding = new Bidding(
                     keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt);
             bidding.rush();
+            if (hasSmallAllowances()) {
+                bidding.sendCommitsAhead();
+            }
             bustle.ifPresent(it -> it.follow(auction, bidding));
             planReads(auction);
             planBars(auction);
