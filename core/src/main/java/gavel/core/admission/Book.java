@@ -197,7 +197,7 @@ public final class Book implements DepositCounter {
                 Kind.COMMIT,
                 false,
                 addedCents,
-                leastAllowance(addedCents > 0 || gain.bids() + missing > 0 ? bids : 0, bids),
+                leastAllowance(addedCents > 0 || gain.bids() > 0 || missing > 0 ? bids : 0, bids),
                 missing > 0 || weight.filter(it -> it.version() == version(key)).isEmpty());
     }
 
@@ -261,17 +261,20 @@ public final class Book implements DepositCounter {
             return false;
         }
         long depositCents = depositCents(entries, index);
-        if (!precedence.withdrawal() && !entries.isMember(index) && awaitsACommit(line)) {
+        if (!precedence.withdrawal() && !entries.isMember(index) && mayWaitInVain(line)) {
             return (topIsABid(line) || doubt(line).isPresent() || conditions.mayStand(line))
                     && depositCents <= heldCents(line);
         }
         return precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line));
     }
 
-    /** Whether the line's greatest waiting entry is in a set that has taken no allowance yet. */
-    private boolean awaitsACommit(int line) {
-        return lines.staged(line) != NONE
-                && sets.uncountedBids(sets.member(lines.staged(line)).set()) > 0;
+    /** Whether the line's greatest waiting entry is a conditional change, or in a set that has taken no allowance yet. */
+    private boolean mayWaitInVain(int line) {
+        if (lines.staged(line) == NONE) {
+            return false;
+        }
+        int set = sets.member(lines.staged(line)).set();
+        return sets.tag(set) == Entries.NO_TAG || sets.uncountedBids(set) > 0;
     }
 
     /** The deposit of the line's greatest waiting entry. */

@@ -6,6 +6,7 @@ import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.bidOn;
+import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Bench;
@@ -13,6 +14,7 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import java.util.List;
@@ -20,8 +22,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A set takes funds and allowance from its commit on, and is judged beside all that it leaves standing. */
 class CommitsTest {
@@ -121,12 +123,29 @@ class CommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "members that have not been counted add no deposit", withExceptions = AssertionError.class)
     void norIfItsCommitIsAheadOfItsMembers() {
         allow(2);
         set(book(1, 2, 5));
 
-        assertThat(send(book(2, 2, 6).commit())).doesNotContain("receipt");
+        assertThat(send(book(2, 2, 6).commit())).containsExactly("busy");
+    }
+
+    @Test
+    void oneThatAddsNoneIsTakenOnceItsMembersAreCounted() {
+        allow(2);
+        set(book(1, 2, 5));
+        Sealer.SealedSet book = book(2, 2, 5);
+        send(book.commit());
+
+        assertThat(set(book)).isEqualTo("receipt");
+    }
+
+    @Test
+    void withinTheAllowanceACommitDoesNotWaitForItsMembers() {
+        allow(4);
+        set(book(1, 2, 5));
+
+        assertThat(send(book(2, 2, 6).commit())).containsExactly("receipt");
     }
 
     @Test
@@ -136,6 +155,20 @@ class CommitsTest {
         assertThat(send(book(2, 1, 5).members())).containsExactly("receipt");
 
         assertThat(send(bidOn(1, 3, 5))).containsExactly("too_many_bids");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, too_many_bids", "false, receipt"})
+    void norIsOneOverAConditionalChangeThatHasLapsed(boolean hasLapsed, String answer) {
+        allow(2);
+        Sealer.Value first = values(1, 1, 1, 5).getFirst();
+        send(SEALER.seal(List.of(first), random));
+        send(hasLapsed ? withdrawal(1, 2) : withdrawal(9, 2));
+        Scope seen = new Scope.Conditional(first.revision().value(), false);
+        assertThat(send(SEALER.seal(List.of(values(3, 1, 1, 5).getFirst().with(seen)), random)))
+                .containsExactly("receipt");
+
+        assertThat(send(bidOn(1, 4, 5))).containsExactly(answer);
     }
 
     @Test
