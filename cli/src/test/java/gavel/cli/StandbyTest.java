@@ -171,7 +171,6 @@ class StandbyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "their commits may yet come", withExceptions = AssertionError.class)
     void itSkipsStoppedBooksThatNoLaterOneHasSwept() throws IOException {
         Player gas = new Player(venue, "gas", 10_000_000, player.close());
         gas.run(gas.home, "bid place north 50");
@@ -180,9 +179,43 @@ class StandbyTest {
                     List.of("bid", "set", venue.file("lot,amount\n" + rows).toString());
             gas.run(gas.home, Set.of(Fault.COMMIT, Fault.HELD), set);
         }
+        venue.advanceTo(venue.weather.now().plusSeconds(60));
         Path standby = gas.bareKey(gas.home);
-        gas.run(standby, "bid withdraw north");
+        assertThat(gas.run(standby, "bid withdraw north").exit()).as(gas::story).isZero();
         assertLacksTheLargeBook(standby);
+    }
+
+    @Test
+    void itWithdrawsALotsBidOrEverythingWithoutReadingTheOtherSingleEntries() throws IOException {
+        Player wave = new Player(venue, "wave", 10_000_000, player.close());
+        wave.run(wave.home, "bid set " + venue.file("lot,amount\nnorth,50\nsouth,60"));
+        wave.run(wave.home, "bid send " + venue.file("lot,amount\n" + "east,70\n".repeat(4_500)));
+        wave.run(wave.home, "bid replace north 55");
+        // What is dated from a second before a request on is always read.
+        venue.advanceTo(venue.weather.now().plusSeconds(60));
+        Path standby = wave.bareKey(wave.home);
+
+        var one = wave.run(standby, Set.of(Fault.LIAR_BEHIND), List.of("bid", "withdraw", "north"));
+        assertThat(one.exit()).as(wave::story).isZero();
+        assertThat(one.out()).contains("55.00");
+        assertThat(Player.listed(wave.run(wave.home, "bid list --json"), "state", "acknowledged"))
+                .hasSize(4_501)
+                .contains("south 60");
+
+        assertThat(wave.run(standby, "bid set " + venue.file("lot,amount")).exit()).as(wave::story).isZero();
+        assertThat(Player.listed(wave.run(wave.home, "bid list --json"), "state", "acknowledged")).isEmpty();
+        assertLacksTheLargeBook(standby);
+    }
+
+    @Test
+    void aReferenceThatIsTheNameOfAnEmptyLotStillFindsItsBid() throws IOException {
+        Player hail = new Player(venue, "hail", 10_000_000, player.close());
+        hail.run(hail.home, "bid send " + venue.file("lot,amount,reference\nsouth,60,north\n" + "east,70,\n".repeat(4_500)));
+        venue.advanceTo(venue.weather.now().plusSeconds(60));
+
+        var withdrawal = hail.run(hail.bareKey(hail.home), "bid withdraw north");
+        assertThat(withdrawal.exit()).as(hail::story).isZero();
+        assertThat(withdrawal.out()).contains("60.00 on south");
     }
 
     @Test

@@ -71,14 +71,15 @@ abstract class Sending extends TraderAction {
     @Override
     protected final Exit run(Client client, Trader trader) {
         // A large file takes about as long to read as the cluster does.
+        CompletableFuture<Request> parsed = new CompletableFuture<>();
         CompletableFuture<Bids> found = CompletableFuture.supplyAsync(
                 () -> {
                     Bids meant = trader.bids(which.meant(client, trader));
-                    meant.getReady();
+                    meant.getReadyForOnly(parsed);
                     return meant;
                 },
                 Thread::startVirtualThread);
-        Request request = read == null ? request(trader) : read;
+        Request request = Futures.join(parsed.completeAsync(() -> read == null ? request(trader) : read, Runnable::run));
         read = request;
         Bids bids = Futures.join(found);
 

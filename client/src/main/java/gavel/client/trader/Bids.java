@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.concurrent.CompletableFuture;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.trader.Outcome.Verdict;
@@ -208,6 +209,15 @@ public final class Bids {
     /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
     public void getReady() {
         var _ = auction.survey.start().thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
+    }
+
+    /**
+     * The same for a trader that will be given this request and no other, as by one command. If that only withdraws, a folder
+     * that is far behind then reads no more than it needs.
+     */
+    public void getReadyForOnly(CompletableFuture<Request> request) {
+        trader.focus.set(auction.id, request);
+        getReady();
     }
 
     /** A waiting bid's replacement is due once another machine has placed the old amount, which only a read shows. */

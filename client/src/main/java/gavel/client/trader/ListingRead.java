@@ -36,6 +36,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     /** A read that has stalled gives up far sooner by itself. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private static final Omission SINGLES = Omission.below(Revision.MOST, IntStream.empty());
+
     ListingRead(Trader trader, AuctionInfo auction) {
         this(trader, auction, _ -> {});
     }
@@ -55,8 +57,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
             var _ = trader.keys.withAny(
                     key -> conclude(search(key, terms, progress)).complete());
-            if (!auction.hasEnded()) {
-                lookUp(progress);
+            if (!auction.hasEnded() && !trader.focus.isNarrow(auction.id())) {
+                lookUp(SINGLES, progress);
             }
             return Optional.empty();
         } catch (ClusterException e) {
@@ -97,15 +99,16 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
                         Extent.without(Omission.below(skipping(Skipping::below), IntStream.empty()))));
     }
 
-    private void lookUp(Progress progress) {
-        trader.sender(auction.id()).lookUp(this::mayHaveReceipts, progress);
+    /** @param omission what it need not ask about, of the folder's own single entries */
+    void lookUp(Omission omission, Progress progress) {
+        trader.sender(auction.id()).lookUp(inDoubt -> mayHaveReceipts(inDoubt, omission), progress);
     }
 
     /**
      * Validators are slow to say that a slot has no receipt, and take few in a question. But a quorum shows any entry that has one,
      * so a search that feigns not to know the folder's own finds those worth asking about.
      */
-    private List<Word> mayHaveReceipts(List<Word> inDoubt) {
+    private List<Word> mayHaveReceipts(List<Word> inDoubt, Omission omission) {
         Set<Digest> unshared = trader.stores.look(() -> inDoubt.stream()
                 .filter(word -> !word.isShared())
                 .map(word -> word.slot)
@@ -114,9 +117,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
             return inDoubt;
         }
         SlotPrefixes others = knownSlots().minus(SlotPrefixes.of(unshared));
-        Extent singles = Extent.without(Omission.below(Revision.MOST, IntStream.empty()));
         Entries held = trader.keys.withAny(
-                key -> entries(key, others, singles).complete().entries());
+                key -> entries(key, others, Extent.without(omission)).complete().entries());
         IntStream.range(0, held.count()).forEach(i -> unshared.remove(held.slot(auction.id(), trader.shard, i)));
         return inDoubt.stream().filter(word -> !unshared.contains(word.slot)).toList();
     }
@@ -149,23 +151,37 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         if (since > 0) {
             return search(key, since, terms, progress);
         }
-        FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
-        if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
-            return keep(few, terms);
+        if (!trader.focus.isNarrow(auction.id())) {
+            FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
+            if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
+                return keep(few, terms);
+            }
         }
+        return new NarrowRead(this, key, terms, progress).search().orElseGet(() -> searchFromLastBook(key, terms, progress));
+    }
+
+    private FoundEntries searchFromLastBook(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
         int worthReading = knownSlots().size() + Skipping.FEW;
         FoundEntries latest = search(key, Revision.MOST, terms, progress);
         if (!skipping(skipping -> skipping.mayHaveSkippedUnder(worthReading))) {
             return latest;
         }
         // The earlier rows give ranks in ties. No commit tells how many of them were never committed.
-        FoundEntries rest = entries(key, new Extent(Omission.NONE, worthReading, onPage));
-        if (rest.shortfall().isPresent() || rest.entries().count() >= worthReading) {
-            return latest;
-        }
-        var _ = keep(rest, terms);
-        var _ = skipping(skipping -> skipping.afterReading(0, skipping.wholeLots(), rest, false));
-        return rest;
+        Optional<FoundEntries> rest = keepIfUnder(worthReading, key, Omission.NONE, terms);
+        rest.ifPresent(all -> skipping(skipping -> skipping.afterReading(0, skipping.wholeLots(), all, false)));
+        return rest.orElse(latest);
+    }
+
+    /** Empty unless a quorum has shown all, and that is fewer unknown entries than this. */
+    Optional<FoundEntries> keepIfUnder(int most, SigningKey key, Omission omission, CompletableFuture<Terms> terms) {
+        return Optional.of(entries(key, new Extent(omission, most, onPage)))
+                .filter(found -> found.shortfall().isEmpty() && found.entries().count() < most)
+                .map(found -> keep(found, terms));
+    }
+
+    /** Throws unless a quorum has shown all. */
+    FoundEntries keepAll(SigningKey key, Omission omission, CompletableFuture<Terms> terms) {
+        return keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms).complete();
     }
 
     private FoundEntries search(SigningKey key, long since, CompletableFuture<Terms> terms, Progress progress) {
@@ -173,10 +189,9 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         Terms listed = Futures.join(terms);
         Omission omission = Omission.below(
                 since, lots.stream().filter(lot -> listed.lot(lot).isPresent()).mapToInt(listed::position));
-        FoundEntries found = keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms)
-                .complete();
+        FoundEntries found = keepAll(key, omission, terms);
         if (since > 0 && !auction.hasEnded()) {
-            lookUp(progress);
+            lookUp(SINGLES, progress);
         } else if (since > 0 && auction.stage() == Stage.SETTLED) {
             lookUpRows(progress);
         }

@@ -211,7 +211,7 @@ final class OwnAuction {
     /** Call {@link Stores#flush} first, outside the look, for the notes. */
     Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
         Funds funds = funds(reading, Optional.empty());
-        Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded());
+        Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded() && !trader.focus.isNarrow());
         List<String> alerts = new ArrayList<>(moreAlerts);
         excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft)
                 .ifPresent(alerts::add);
@@ -231,6 +231,7 @@ final class OwnAuction {
                             .formatted(view.present().unshown()));
         }
         damage(view).forEach(notes::add);
+        trader.focus.note(id).ifPresent(notes::add);
         view.uncommitted(_ -> moreAlerts.isEmpty()).ifPresent(notes::add);
         if (view.isOpen() && reading.shortfall().isEmpty()) {
             unreadListing(view).ifPresent(notes::add);

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.stream.LongStream;
 import gavel.client.FoundEntries;
 import gavel.protocol.api.Limits;
 import java.util.Collection;
@@ -55,14 +56,10 @@ final class Skipping {
 
     /** The same revision if the read that began there has shown all that stands. Otherwise the lower one to try next. */
     long afterReading(long since, Set<String> wholeLots, FoundEntries found, boolean isCancelled) {
-        List<Word> books = words.sets().commits().stream()
-                .filter(commit -> commit.sweeps()
-                        && found.taken().equals(Optional.of(commit.entry.key(0)))
-                        && revision(commit) <= words.leastSeen(revision(commit)))
-                .toList();
+        List<Word> books = books(found).toList();
         List<Word> whole = books.stream()
                 .filter(book -> revision(book) >= since
-                        && !words.sets().membersOf(book.slot).isEmpty())
+                        && isWhole(book))
                 .toList();
         // A cancelled listing gives no receipts, and other machines may not see its last commit.
         if (since == 0 || whole.stream().anyMatch(this::counts) || (isCancelled && whole.size() > 1)) {
@@ -85,6 +82,29 @@ final class Skipping {
                                 .mapToLong(commit -> commit.entry.commit(0).count())
                                 .sum()
                         < rows;
+    }
+
+    /** The revision of the latest book that is whole and counts, and below which nothing bears on what stands. It is 0 for none. */
+    long lastBook(FoundEntries found) {
+        return books(found).filter(book -> isWhole(book) && counts(book)).mapToLong(Skipping::revision).max().orElse(0);
+    }
+
+    /** The revisions of the committed sets from that book on that are not whole. */
+    LongStream lackedSets(FoundEntries found) {
+        long book = lastBook(found);
+        return commits(found).filter(commit -> revision(commit) >= book && !isWhole(commit)).mapToLong(Skipping::revision);
+    }
+
+    private Stream<Word> books(FoundEntries found) {
+        return commits(found).filter(commit -> commit.sweeps() && revision(commit) <= words.leastSeen(revision(commit)));
+    }
+
+    private Stream<Word> commits(FoundEntries found) {
+        return words.sets().commits().stream().filter(commit -> found.taken().equals(Optional.of(commit.entry.key(0))));
+    }
+
+    private boolean isWhole(Word commit) {
+        return !words.sets().membersOf(commit.slot).isEmpty();
     }
 
     /** After the settlement there are no receipts, and its members' rows show that a book counts. */

@@ -132,7 +132,7 @@ final class Survey {
                 List<Word> undated = own.untimed();
                 Caller asker = Caller.direct(Moment.now());
                 last = read();
-                if (last.shortfall().isEmpty()) {
+                if (last.shortfall().isEmpty() && !trader.focus.isNarrow()) {
                     own.date(undated, last, asker);
                 }
                 everWhole |= last.shortfall().isEmpty();

@@ -39,6 +39,8 @@ public final class Trader {
     /** The auctions of the books that are being set, once for each. */
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
+    final Focus focus = new Focus();
+
     private final AccountFolder folder;
     private final Supplier<Moment> given;
     private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));

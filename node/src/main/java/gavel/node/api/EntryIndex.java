@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.protocol.bid.Revision;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -40,7 +41,7 @@ final class EntryIndex {
     private static final int BATCH_AND_INDEX = 1;
     private static final int PREVIOUS = 2;
 
-    /** Of a set's member, with the class of its lot as the remainder. Any other entry is above every revision. */
+    /** With the class of its lot as the remainder, and then a bit for a set's member. A commit is above every revision. */
     private static final int REVISION = 3;
 
     /** A key's only column. */
@@ -114,8 +115,7 @@ final class EntryIndex {
             }
             Places later = new Places();
             later.rows = Arrays.stream(rows, 0, count)
-                    .filter(row -> !omission.leavesOut(words.get(row, REVISION) / Omission.LOT_CLASSES, (int)
-                            (words.get(row, REVISION) % Omission.LOT_CLASSES)))
+                    .filter(row -> !isLeftOut(words.get(row, REVISION), omission))
                     .toArray();
             later.count = later.rows.length;
             return later;
@@ -225,13 +225,7 @@ final class EntryIndex {
                 words.set(size, PREFIX, SlotPrefixes.prefix(entries.slot(disk.auction(), shard, i)));
                 words.set(size, BATCH_AND_INDEX, (long) batches.size() << Integer.SIZE | i);
                 words.set(size, PREVIOUS, keyNumbers.get(key, LATEST));
-                words.set(
-                        size,
-                        REVISION,
-                        entries.isMember(i)
-                                ? entries.revision(i) * Omission.LOT_CLASSES
-                                        + Math.floorMod(entries.lot(i), Omission.LOT_CLASSES)
-                                : Long.MAX_VALUE);
+                words.set(size, REVISION, revisionColumn(entries, i));
                 keyNumbers.set(key, LATEST, ++size);
             }
             space.count(SOURCE_BYTES);
@@ -269,6 +263,20 @@ final class EntryIndex {
                         .limit(Limits.OWN_ENTRIES + 1)
                         .toList(),
                 question.checked());
+    }
+
+    private static long revisionColumn(Entries entries, int i) {
+        if (entries.isCommit(i)) {
+            return Long.MAX_VALUE;
+        }
+        // The entry may be unchecked.
+        long revision = Math.clamp(entries.revision(i), 0, Revision.MOST);
+        return (revision * Omission.LOT_CLASSES + Math.floorMod(entries.lot(i), Omission.LOT_CLASSES)) << 1 | (entries.isMember(i) ? 1 : 0);
+    }
+
+    private static boolean isLeftOut(long column, Omission omission) {
+        long place = column >> 1;
+        return omission.leavesOut(place / Omission.LOT_CLASSES, (int) (place % Omission.LOT_CLASSES), (column & 1) == 1);
     }
 
     private Stream<Places> placesOf(List<VerifyingKey> keys) {

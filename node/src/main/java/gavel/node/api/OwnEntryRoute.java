@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import java.util.OptionalLong;
 import static gavel.core.host.Archived.Part.BIDS;
 
 import gavel.core.host.Self;
@@ -94,10 +95,11 @@ final class OwnEntryRoute {
                 .orElse(0L);
         BitSet lots = Request.parse(
                 "lots", () -> Omission.parseLots(request.text("lots").orElse("")));
+        OptionalLong set = request.text("set").stream().mapToLong(text -> Request.parse("set", () -> Long.parseLong(text))).findAny();
         bodies.read(
                 request,
                 body -> liveThread.run(request, body.length + OVERHEAD_BYTES, () -> {
-                    Asked asked = check(auction, new Omission(since, lots), body);
+                    Asked asked = check(auction, new Omission(since, lots, set), body);
                     request.on(core, asked.bytes(), () -> consider(request, asked));
                 }));
     }

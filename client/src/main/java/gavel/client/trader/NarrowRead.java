@@ -1,0 +1,118 @@
+package gavel.client.trader;
+
+import gavel.client.FoundEntries;
+import gavel.client.Futures;
+import gavel.client.Moment;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Omission;
+import gavel.protocol.bid.Revision;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Reads only what bears on a withdrawal: all on the lots that it names, the sets from the last book on, the plain bids, and
+ * whatever is dated since the request. An empty book sweeps all else. The folder alone says what is left out, so no validator
+ * can hide anything more.
+ */
+record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
+    /** Empty if the listing is to be read whole. */
+    Optional<FoundEntries> search() {
+        Focus focus = trader().focus;
+        Optional<List<BidName>> names = focus.withdrawal()
+                .filter(_ -> !auction().hasEnded())
+                .map(it -> trader().catalogue.present(it.auction()).id().equals(auction().id())
+                        ? it.names()
+                        : List.<BidName>of())
+                .filter(all -> all.stream().allMatch(name -> listed().lot(lot(name)).isPresent()));
+        if (names.isEmpty()) {
+            return Optional.empty();
+        }
+        FoundEntries found = search(names.get());
+        if (!focus.isNarrow(auction().id()) && (!names.get().stream().allMatch(this::meansItsLot) || isRestSmall(found))) {
+            return Optional.empty();
+        }
+        focus.narrow(auction().id());
+        return Optional.of(found);
+    }
+
+    private FoundEntries search(List<BidName> names) {
+        FoundEntries found = search(Omission.ofAllBut(Revision.MOST, positions(names), 0));
+        long since = beforeTheRequest(found.timeNs().orElseThrow());
+        Set<Long> asked = new HashSet<>();
+        OptionalLong set = nextSet(found, asked);
+        do {
+            asked.add(set.orElse(0));
+            found = search(Omission.ofAllBut(since, positions(names), set.orElse(0)));
+            set = nextSet(found, asked);
+        } while (set.isPresent());
+        return found;
+    }
+
+    private FoundEntries search(Omission omission) {
+        FoundEntries found = read.keepAll(key, omission, terms);
+        read.lookUp(omission, progress);
+        return found;
+    }
+
+    private OptionalLong nextSet(FoundEntries found, Set<Long> asked) {
+        return look(words -> words.skipping()
+                .lackedSets(found)
+                .filter(revision -> !asked.contains(revision))
+                .max());
+    }
+
+    /** A revision that is below the request's, however this machine's clocks have run. */
+    private long beforeTheRequest(long passedNs) {
+        Moment given = trader().given();
+        Moment now = Moment.now();
+        long sinceNs = given.mostNsUntil(now) + Math.max(0, given.uncounted(now).toNanos());
+        return Revision.at(passedNs - sinceNs - Command.BRIEF.toNanos()).value();
+    }
+
+    /** Whether the ordinary read has little more to fetch. It then has that already. */
+    private boolean isRestSmall(FoundEntries found) {
+        long book = look(words -> words.skipping().lastBook(found));
+        int worthReading = look(Words::count) + Skipping.FEW;
+        return read.keepIfUnder(worthReading, key, Omission.below(book, IntStream.empty()), terms)
+                .isPresent();
+    }
+
+    /** A word that is the name of a lot with no bid may be the reference of a bid on any other. */
+    private boolean meansItsLot(BidName name) {
+        return !name.lot().isEmpty()
+                || look(words -> words.on(name.which()).values().stream()
+                        .anyMatch(line -> line.stream().limit(1).anyMatch(top -> !top.isWithdrawal())));
+    }
+
+    private IntStream positions(List<BidName> names) {
+        return names.stream().map(NarrowRead::lot).mapToInt(listed()::position);
+    }
+
+    private static String lot(BidName name) {
+        return name.lot().isEmpty() ? name.which() : name.lot();
+    }
+
+    private <T> T look(Function<Words, T> question) {
+        return trader().stores.look(
+                () -> question.apply(trader().stores.of(auction().id()).words().after(auction())));
+    }
+
+    private Terms listed() {
+        return Futures.join(terms);
+    }
+
+    private Trader trader() {
+        return read.trader();
+    }
+
+    private AuctionInfo auction() {
+        return read.auction();
+    }
+}
