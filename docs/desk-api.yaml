@@ -393,3 +393,4 @@ components:
       properties:
         detail: {type: string}
         slips: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}
+        unsetBook: {type: boolean, description: Whether a book was sent and will never count.}

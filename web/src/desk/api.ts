@@ -165,6 +165,8 @@ export class Declined extends Error {
   constructor(
     message: string,
     readonly why: "mistake" | "refusal" | "outage",
+    /** Whether a book was sent, and will never count. */
+    readonly unsetBook = false,
   ) {
     super(message);
   }
@@ -213,7 +215,7 @@ async function call<T>(path: string, body?: object, onProgress?: (progress: Prog
   }
   if (!reply.ok) {
     const why = CAUSES[reply.status as keyof typeof CAUSES];
-    throw why ? new Declined(answer.detail, why) : new Error(answer.detail);
+    throw why ? new Declined(answer.detail, why, answer.unsetBook) : new Error(answer.detail);
   }
   return answer;
 }

@@ -145,12 +145,10 @@ export function Report({ auction, sent: { form, progress, answer }, statement, o
   );
 }
 
-export const isUnsetBook = (error: unknown) => message(error).startsWith("the book was not set");
-
 /** Why an instruction got no preview, or no outcome. */
 export function Failure({ error }: { error: unknown }) {
   const said = message(error).replace(/^nothing was sent( or stored)?:\s*/, "");
-  const wasSent = isUnsetBook(error);
+  const wasSent = error instanceof Declined && error.unsetBook;
   return (
     <Answer tone="bad" about={error}>
       {error instanceof Declined && (wasSent ? "That book will never count.\n" : "Nothing was sent or stored.\n")}

@@ -13,7 +13,7 @@ import { Entering } from "./entering.tsx";
 import { confirmed, type Instructions, useInstructions } from "./instructions.ts";
 import { FailedChanges, Unconfirmed, Warnings } from "./notices.tsx";
 import { Preview } from "./preview.tsx";
-import { Failure, isUnsetBook, Report } from "./report.tsx";
+import { Failure, Report } from "./report.tsx";
 import { useStatement } from "./statement.ts";
 import { type Terms, useTerms } from "./terms.ts";
 import { amount, lines } from "./words.ts";
@@ -130,7 +130,7 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
   // What was said of an outage is stale once it is over. But nothing else says that a book was not set.
   useFall(Number(!quorum), () => {
     onChange();
-    if (failure instanceof Declined && failure.why === "outage" && !isUnsetBook(failure)) {
+    if (failure instanceof Declined && failure.why === "outage" && !failure.unsetBook) {
       cancel();
     }
   });

@@ -72,6 +72,15 @@ class LauncherTest {
     }
 
     @Test
+    void withNoUptimeItIsToldByTheWallClock(@TempDir Path home) throws Exception {
+        Path script = home.resolve("bin/gavel");
+        ProcessBuilder launcher =
+                launcher(home, 25, "echo \"$*\"").command("bash", script.toString(), "bid", "replace", "north", "50");
+        Files.writeString(script, Files.readString(script).replace("/proc/uptime", home + "/none"));
+        assertThat(launcher.start().inputReader().readAllAsString()).containsPattern("-Dgavel.launched=@[0-9]{10}[.,][0-9]");
+    }
+
+    @Test
     void aFileThatGetsTheDesksAddressIsItsOwnersAlone(@TempDir Path home) throws Exception {
         Path file = Files.createFile(home.resolve("desk.json"));
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));

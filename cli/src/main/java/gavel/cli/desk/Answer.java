@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import gavel.client.trader.BookNotSet;
 import gavel.cli.Errors;
 import gavel.cli.Failure;
 import gavel.client.trader.NothingSent;
@@ -13,11 +14,14 @@ import java.util.Optional;
 
 /** A JSON reply of the desk's API. */
 record Answer(int status, Object body) {
-    /** @param slips the kinds that lacked consent */
-    record Problem(String detail, List<Slip.Kind> slips) {}
+    /**
+     * @param slips the kinds that lacked consent
+     * @param unsetBook whether a book was sent, and will never count
+     */
+    record Problem(String detail, List<Slip.Kind> slips, boolean unsetBook) {}
 
     static Answer problem(int status, String detail) {
-        return new Answer(status, new Problem(detail, List.of()));
+        return new Answer(status, new Problem(detail, List.of(), false));
     }
 
     /** In the words that the command line would use. The error is a future's, which wraps what was thrown. */
@@ -32,7 +36,7 @@ record Answer(int status, Object body) {
         List<Slip.Kind> slips = error.getCause() instanceof NothingSent stopped
                 ? stopped.slips().stream().map(Slip::kind).distinct().toList()
                 : List.of();
-        return new Answer(status, new Problem(String.valueOf(failure.getMessage()), slips));
+        return new Answer(status, new Problem(String.valueOf(failure.getMessage()), slips, error.getCause() instanceof BookNotSet));
     }
 
     void send(RoutingContext http) {

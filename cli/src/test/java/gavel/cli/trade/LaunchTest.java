@@ -1,5 +1,8 @@
 package gavel.cli.trade;
 
+import gavel.client.Times;
+import java.time.Instant;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Moment;
@@ -20,6 +23,15 @@ class LaunchTest {
         Moment given = Launch.moment(String.valueOf(uptime - 5));
         assertThat(given.until(before)).isLessThan(Duration.ofMillis(5001));
         assertThat(given.until(Moment.now())).isGreaterThan(Duration.ofMillis(4980));
+    }
+
+    @Test
+    void orByTheWallClockWithEitherDecimalMark() {
+        for (String mark : List.of(".", ",")) {
+            long second = Instant.now().getEpochSecond() - 60;
+            Moment given = Launch.moment("@" + second + mark + "250000");
+            assertThat(Times.instant(given.wallNs())).isAfter(Instant.ofEpochSecond(second)).isBefore(Instant.ofEpochSecond(second + 60));
+        }
     }
 
     @Test

@@ -190,8 +190,10 @@ class OrderTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
-    @Test
-    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne(boolean tellsSlew) {
+        main.tellsSlew = tellsSlew;
         main.slew(Duration.ofSeconds(10));
         main.send(Way.OUTAGE, replace("a", 190));
         other.send(replace("a", 50));

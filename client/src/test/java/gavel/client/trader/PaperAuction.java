@@ -249,6 +249,9 @@ final class PaperAuction {
         /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
         Duration gained = Duration.ZERO;
 
+        /** Whether its system tells how far its stopwatch has been slewed. */
+        boolean tellsSlew = true;
+
         private Duration slewed = Duration.ZERO;
 
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
@@ -446,7 +449,7 @@ final class PaperAuction {
         }
 
         private Optional<Long> slewNs() {
-            return Optional.of(slewed.toNanos());
+            return Optional.of(slewed.toNanos()).filter(_ -> tellsSlew);
         }
 
         private Moment moment(long trueNs) {
