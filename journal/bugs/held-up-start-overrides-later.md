@@ -8,6 +8,6 @@
 
 **Fix.** The launcher's first act is to note the machine's uptime, and `Launch` counts back to that. The process's own start was rejected: in `bash -c 'A; B'` the shell becomes B, which would then date from before A.
 
-**Cost.** It needs `/proc/uptime`, so on other systems a command still dates from Java's start. In a checkout, the time that `./gavel` takes to build does not count.
+**Cost.** Where there is no `/proc/uptime` the launcher notes the wall clock, so a clock that is set while Java starts misdates that command. That has run only on Linux, with the file hidden. In a checkout, the time that `./gavel` takes to build does not count.
 
-**Test.** `LaunchTest`, and `LauncherTest.javaIsToldWhenABidWasGivenAndNoChildInheritsThat`.
+**Test.** `LaunchTest`, `LauncherTest.javaIsToldWhenABidWasGivenAndNoChildInheritsThat` and `withNoUptimeItIsToldByTheWallClock`.

@@ -35,7 +35,19 @@ for a name that finds nothing, and for a row that one of them had. No book is sk
 an overridden one may have ended a bid on another line by its mark, or passed its mark on, so no single later entry shows that it can be left out.
 
 Nor are the stopped books above the last committed one, since a commit may yet come. An independent model tester re-priced 25,000 bids 40 times in each of these two ways.
-A new folder had then not withdrawn a bid after 150 s and 30 GB, or after 90 s with 4 GB. No fix has been tried. To read only the lots that a change names, validators would have to filter single entries too.
+A new folder had then not withdrawn a bid after 150 s and 30 GB, or after 90 s with 4 GB.
+
+**The fourth round.** A withdrawal no longer waits for those. With `set`, a question leaves out single entries and stopped books too, except on the lots that it names. A command that only withdraws, and finds over 4,096 unknown entries,
+makes a `NarrowRead`: those lots, the commits, the plain bids and the last book. An empty book reads what is dated since its request in place of any lot, since it sweeps the rest.
+If under 4,096 entries are left besides, it reads them as before.
+
+- Only a process that exists for one request does this (`Focus`). A desk or a program shares its reads among requests that need the funds.
+- A folder that has read so is like one that last read at the book. The command gives no word on funds, dates no earlier stored change, and says that it has read a part.
+- A bare word is taken for a lot only if that lot has a bid. A whole read could then differ only by calling it ambiguous.
+- In a full shard an earlier empty book stands in for the new one. That may not end the unread bids, so the command then reads all.
+
+With the tester's million changes, the withdrawal took 35 s and the empty book 14 s, with a load of 170 on 32 cores, and both exited with 0. An empty book's count of withdrawn bids can then be too low or too high.
+Lists, new bids, replacements and cancelled listings still read all, since funds, repeats and waiting bids depend on every lot.
 
 **Tests.** `StandbyTest`, `WarmStandbyTest` and `skipping.test.ts`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The page clears whatever it has said of an outage once that ends.
 
-**Fix.** A book's failure stays until the next instruction.
+**Fix.** A book's failure stays until the next instruction. The desk marks it as `unsetBook`.
 
 **Cost.** None.
 

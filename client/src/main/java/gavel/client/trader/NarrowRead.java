@@ -17,9 +17,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Reads only what bears on a withdrawal: all on the lots that it names, the sets from the last book on, the plain bids, and
- * whatever is dated since the request. An empty book sweeps all else. The folder alone says what is left out, so no validator
- * can hide anything more.
+ * Reads only what bears on a withdrawal: all on the lots that it names, the sets from the last book on, and the plain bids.
+ * An empty book needs whatever is dated since its request too, and sweeps all else. The folder alone says what is left out, so no
+ * validator can hide anything more.
  */
 record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
     /** Empty if the listing is to be read whole. */
@@ -44,7 +44,7 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
 
     private FoundEntries search(List<BidName> names) {
         FoundEntries found = search(Omission.ofAllBut(Revision.MOST, positions(names), 0));
-        long since = beforeTheRequest(found.timeNs().orElseThrow());
+        long since = names.isEmpty() ? beforeTheRequest(found.timeNs().orElseThrow()) : Revision.MOST;
         Set<Long> asked = new HashSet<>();
         OptionalLong set = nextSet(found, asked);
         do {
@@ -79,8 +79,7 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
     /** Whether the ordinary read has little more to fetch. It then has that already. */
     private boolean isRestSmall(FoundEntries found) {
         long book = look(words -> words.skipping().lastBook(found));
-        int worthReading = look(Words::count) + Skipping.FEW;
-        return read.keepIfUnder(worthReading, key, Omission.below(book, IntStream.empty()), terms)
+        return read.keepIfUnder(Skipping.FEW, key, Omission.below(book, IntStream.empty()), terms)
                 .isPresent();
     }
 

@@ -183,6 +183,10 @@ paths:
           in: query
           description: Bytes in hex, lowest bit first. Bit i exempts from `since` the lots whose positions are i modulo 1,024.
           schema: {type: string}
+        - name: set
+          in: query
+          description: A revision, or 0. It exempts that revision from `since`, which then also leaves out single entries, but no commit or plain bid.
+          schema: {type: integer, format: int64}
         - $ref: "#/components/parameters/edition"
       requestBody:
         required: true
