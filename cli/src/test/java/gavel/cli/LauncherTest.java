@@ -77,7 +77,8 @@ class LauncherTest {
         ProcessBuilder launcher =
                 launcher(home, 25, "echo \"$*\"").command("bash", script.toString(), "bid", "replace", "north", "50");
         Files.writeString(script, Files.readString(script).replace("/proc/uptime", home + "/none"));
-        assertThat(launcher.start().inputReader().readAllAsString()).containsPattern("-Dgavel.launched=@[0-9]{10}[.,][0-9]");
+        assertThat(launcher.start().inputReader().readAllAsString())
+                .containsPattern("-Dgavel.launched=@[0-9]{10}[.,][0-9]");
     }
 
     @Test

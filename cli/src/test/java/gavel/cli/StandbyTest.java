@@ -202,15 +202,20 @@ class StandbyTest {
                 .hasSize(4_501)
                 .contains("south 60");
 
-        assertThat(wave.run(standby, "bid set " + venue.file("lot,amount")).exit()).as(wave::story).isZero();
-        assertThat(Player.listed(wave.run(wave.home, "bid list --json"), "state", "acknowledged")).isEmpty();
+        assertThat(wave.run(standby, "bid set " + venue.file("lot,amount")).exit())
+                .as(wave::story)
+                .isZero();
+        assertThat(Player.listed(wave.run(wave.home, "bid list --json"), "state", "acknowledged"))
+                .isEmpty();
         assertLacksTheLargeBook(standby);
     }
 
     @Test
     void aReferenceThatIsTheNameOfAnEmptyLotStillFindsItsBid() throws IOException {
         Player hail = new Player(venue, "hail", 10_000_000, player.close());
-        hail.run(hail.home, "bid send " + venue.file("lot,amount,reference\nsouth,60,north\n" + "east,70,\n".repeat(4_500)));
+        hail.run(
+                hail.home,
+                "bid send " + venue.file("lot,amount,reference\nsouth,60,north\n" + "east,70,\n".repeat(4_500)));
         venue.advanceTo(venue.weather.now().plusSeconds(60));
 
         var withdrawal = hail.run(hail.bareKey(hail.home), "bid withdraw north");

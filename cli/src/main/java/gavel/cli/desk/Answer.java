@@ -1,8 +1,8 @@
 package gavel.cli.desk;
 
-import gavel.client.trader.BookNotSet;
 import gavel.cli.Errors;
 import gavel.cli.Failure;
+import gavel.client.trader.BookNotSet;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Slip;
 import gavel.protocol.file.Json;
@@ -36,7 +36,9 @@ record Answer(int status, Object body) {
         List<Slip.Kind> slips = error.getCause() instanceof NothingSent stopped
                 ? stopped.slips().stream().map(Slip::kind).distinct().toList()
                 : List.of();
-        return new Answer(status, new Problem(String.valueOf(failure.getMessage()), slips, error.getCause() instanceof BookNotSet));
+        return new Answer(
+                status,
+                new Problem(String.valueOf(failure.getMessage()), slips, error.getCause() instanceof BookNotSet));
     }
 
     void send(RoutingContext http) {

@@ -79,7 +79,8 @@ abstract class Sending extends TraderAction {
                     return meant;
                 },
                 Thread::startVirtualThread);
-        Request request = Futures.join(parsed.completeAsync(() -> read == null ? request(trader) : read, Runnable::run));
+        Request request =
+                Futures.join(parsed.completeAsync(() -> read == null ? request(trader) : read, Runnable::run));
         read = request;
         Bids bids = Futures.join(found);
 

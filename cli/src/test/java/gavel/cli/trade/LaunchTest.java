@@ -1,14 +1,14 @@
 package gavel.cli.trade;
 
-import gavel.client.Times;
-import java.time.Instant;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Moment;
+import gavel.client.Times;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,7 +30,9 @@ class LaunchTest {
         for (String mark : List.of(".", ",")) {
             long second = Instant.now().getEpochSecond() - 60;
             Moment given = Launch.moment("@" + second + mark + "250000");
-            assertThat(Times.instant(given.wallNs())).isAfter(Instant.ofEpochSecond(second)).isBefore(Instant.ofEpochSecond(second + 60));
+            assertThat(Times.instant(given.wallNs()))
+                    .isAfter(Instant.ofEpochSecond(second))
+                    .isBefore(Instant.ofEpochSecond(second + 60));
         }
     }
 

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.concurrent.CompletableFuture;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.trader.Outcome.Verdict;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 

@@ -157,7 +157,9 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
                 return keep(few, terms);
             }
         }
-        return new NarrowRead(this, key, terms, progress).search().orElseGet(() -> searchFromLastBook(key, terms, progress));
+        return new NarrowRead(this, key, terms, progress)
+                .search()
+                .orElseGet(() -> searchFromLastBook(key, terms, progress));
     }
 
     private FoundEntries searchFromLastBook(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
@@ -181,7 +183,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
 
     /** Throws unless a quorum has shown all. */
     FoundEntries keepAll(SigningKey key, Omission omission, CompletableFuture<Terms> terms) {
-        return keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms).complete();
+        return keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms)
+                .complete();
     }
 
     private FoundEntries search(SigningKey key, long since, CompletableFuture<Terms> terms, Progress progress) {

@@ -27,15 +27,20 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
         Focus focus = trader().focus;
         Optional<List<BidName>> names = focus.withdrawal()
                 .filter(_ -> !auction().hasEnded())
-                .map(it -> trader().catalogue.present(it.auction()).id().equals(auction().id())
+                .map(it -> trader().catalogue
+                                .present(it.auction())
+                                .id()
+                                .equals(auction().id())
                         ? it.names()
                         : List.<BidName>of())
-                .filter(all -> all.stream().allMatch(name -> listed().lot(lot(name)).isPresent()));
+                .filter(all ->
+                        all.stream().allMatch(name -> listed().lot(lot(name)).isPresent()));
         if (names.isEmpty()) {
             return Optional.empty();
         }
         FoundEntries found = search(names.get());
-        if (!focus.isNarrow(auction().id()) && (!names.get().stream().allMatch(this::meansItsLot) || isRestSmall(found))) {
+        if (!focus.isNarrow(auction().id())
+                && (!names.get().stream().allMatch(this::meansItsLot) || isRestSmall(found))) {
             return Optional.empty();
         }
         focus.narrow(auction().id());
@@ -99,8 +104,9 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
     }
 
     private <T> T look(Function<Words, T> question) {
-        return trader().stores.look(
-                () -> question.apply(trader().stores.of(auction().id()).words().after(auction())));
+        return trader().stores
+                .look(() -> question.apply(
+                        trader().stores.of(auction().id()).words().after(auction())));
     }
 
     private Terms listed() {

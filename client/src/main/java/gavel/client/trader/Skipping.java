@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.stream.LongStream;
 import gavel.client.FoundEntries;
 import gavel.protocol.api.Limits;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -58,8 +58,7 @@ final class Skipping {
     long afterReading(long since, Set<String> wholeLots, FoundEntries found, boolean isCancelled) {
         List<Word> books = books(found).toList();
         List<Word> whole = books.stream()
-                .filter(book -> revision(book) >= since
-                        && isWhole(book))
+                .filter(book -> revision(book) >= since && isWhole(book))
                 .toList();
         // A cancelled listing gives no receipts, and other machines may not see its last commit.
         if (since == 0 || whole.stream().anyMatch(this::counts) || (isCancelled && whole.size() > 1)) {
@@ -86,17 +85,24 @@ final class Skipping {
 
     /** The revision of the latest book that is whole and counts, and below which nothing bears on what stands. It is 0 for none. */
     long lastBook(FoundEntries found) {
-        return books(found).filter(book -> isWhole(book) && counts(book)).mapToLong(Skipping::revision).max().orElse(0);
+        return books(found)
+                .filter(book -> isWhole(book) && counts(book))
+                .mapToLong(Skipping::revision)
+                .max()
+                .orElse(0);
     }
 
     /** The revisions of the committed sets from that book on that are not whole. */
     LongStream lackedSets(FoundEntries found) {
         long book = lastBook(found);
-        return commits(found).filter(commit -> revision(commit) >= book && !isWhole(commit)).mapToLong(Skipping::revision);
+        return commits(found)
+                .filter(commit -> revision(commit) >= book && !isWhole(commit))
+                .mapToLong(Skipping::revision);
     }
 
     private Stream<Word> books(FoundEntries found) {
-        return commits(found).filter(commit -> commit.sweeps() && revision(commit) <= words.leastSeen(revision(commit)));
+        return commits(found)
+                .filter(commit -> commit.sweeps() && revision(commit) <= words.leastSeen(revision(commit)));
     }
 
     private Stream<Word> commits(FoundEntries found) {

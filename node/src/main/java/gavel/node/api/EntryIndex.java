@@ -1,6 +1,5 @@
 package gavel.node.api;
 
-import gavel.protocol.bid.Revision;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
@@ -10,6 +9,7 @@ import gavel.protocol.api.Omission;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchBody;
 import gavel.protocol.lane.BatchId;
@@ -271,12 +271,14 @@ final class EntryIndex {
         }
         // The entry may be unchecked.
         long revision = Math.clamp(entries.revision(i), 0, Revision.MOST);
-        return (revision * Omission.LOT_CLASSES + Math.floorMod(entries.lot(i), Omission.LOT_CLASSES)) << 1 | (entries.isMember(i) ? 1 : 0);
+        return (revision * Omission.LOT_CLASSES + Math.floorMod(entries.lot(i), Omission.LOT_CLASSES)) << 1
+                | (entries.isMember(i) ? 1 : 0);
     }
 
     private static boolean isLeftOut(long column, Omission omission) {
         long place = column >> 1;
-        return omission.leavesOut(place / Omission.LOT_CLASSES, (int) (place % Omission.LOT_CLASSES), (column & 1) == 1);
+        return omission.leavesOut(
+                place / Omission.LOT_CLASSES, (int) (place % Omission.LOT_CLASSES), (column & 1) == 1);
     }
 
     private Stream<Places> placesOf(List<VerifyingKey> keys) {

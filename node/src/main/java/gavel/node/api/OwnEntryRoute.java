@@ -1,6 +1,5 @@
 package gavel.node.api;
 
-import java.util.OptionalLong;
 import static gavel.core.host.Archived.Part.BIDS;
 
 import gavel.core.host.Self;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -95,7 +95,9 @@ final class OwnEntryRoute {
                 .orElse(0L);
         BitSet lots = Request.parse(
                 "lots", () -> Omission.parseLots(request.text("lots").orElse("")));
-        OptionalLong set = request.text("set").stream().mapToLong(text -> Request.parse("set", () -> Long.parseLong(text))).findAny();
+        OptionalLong set = request.text("set").stream()
+                .mapToLong(text -> Request.parse("set", () -> Long.parseLong(text)))
+                .findAny();
         bodies.read(
                 request,
                 body -> liveThread.run(request, body.length + OVERHEAD_BYTES, () -> {

@@ -1,8 +1,8 @@
 package gavel.protocol.api;
 
-import java.util.OptionalLong;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
