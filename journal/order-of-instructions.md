@@ -12,7 +12,7 @@ dated after its start. So in doubt an entry takes the earliest date, and stays u
 - Honest validators' clocks are right, as everywhere in the promises. Their spread is dealt with below.
 - A machine's stopwatch runs within a tenth of the true rate, which is the most that Linux lets a time service slew it. It may also stand still for any time, with the
   wall clock, as in a paused virtual machine, or without it, as in sleep. The wall clock may be set to anything.
-- For a stored instruction only: a pause after it does not equal, to within a second, what the stopwatch gained before it.
+- For a stored instruction only: a pause after it does not equal, to within a second, what the stopwatch gained before it. Outside Linux, nor does [a slew](#what-cannot-be-ordered).
 
 ## A command that reads
 
@@ -83,7 +83,7 @@ In each of these, two worlds give a machine the same messages and the same readi
 | slow answers, just after another machine's change | as above | It sends nothing and fails. |
 | a stored change between two restarts or sleeps | The machine was down for an hour before the change and a minute after it, or the other way round, and its wall clock was wrong by the difference. Another machine's word lies in between. | The other word stands, and every list fails until the trader decides. |
 
-Where the system does not tell how far its stopwatch was slewed, the count back has a margin of a ninth, and such a change stays unconfirmed.
+Outside Linux, Gavel reads no clock that escapes a slew. A stopwatch that gains 10 s before a stored change, and loses them before the next read, then passes for a true one, and the change can displace a confirmed word.
 To doubt every word within a ninth of the time to the nearer read was built, and taken back. With sound clocks and an hour's outage, a change would
 lose to a colleague's from up to three minutes before it, and an unattended desk would pay the old price.
 

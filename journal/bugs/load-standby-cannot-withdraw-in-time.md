@@ -46,7 +46,7 @@ If under 4,096 entries are left besides, it reads them as before.
 - A bare word is taken for a lot only if that lot has a bid. A whole read could then differ only by calling it ambiguous.
 - In a full shard an earlier empty book stands in for the new one. That may not end the unread bids, so the command then reads all.
 
-With the tester's million changes, the withdrawal took 35 s and the empty book 14 s, with a load of 170 on 32 cores, and both exited with 0. An empty book's count of withdrawn bids can then be too low or too high.
+With the tester's million changes, the withdrawal took 35 s and the empty book 14 s, with a load of 170 on 32 cores, and both exited with 0. With the stopped books they took 10 and 7 s, and the withdrawal exited with 1, since a stopped book could still change that lot. An empty book's count of withdrawn bids can then be too low or too high.
 Lists, new bids, replacements and cancelled listings still read all, since funds, repeats and waiting bids depend on every lot.
 
 **Tests.** `StandbyTest`, `WarmStandbyTest` and `skipping.test.ts`.

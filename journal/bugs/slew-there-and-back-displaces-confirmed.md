@@ -9,6 +9,10 @@
 **Fix.** A word that lacks its date keeps `Slew`, the stopwatch's lead over Linux's raw clock, and the count back leaves out what has been slewed since. After a restart that also narrows the margin from a ninth to a thousandth.
 The raw clock did not become the stopwatch, since it drifts by seconds a day, and a folder that last read yesterday could then confirm nothing.
 
-**Cost.** On macOS and Windows the slew is taken as 0, since by their makers' manuals no time service touches the counter that Java reads. Neither was tried. Any other system counts back with a margin of a ninth, so a change from an outage of more than a few seconds stays unconfirmed until it is given again. A word whose next read comes many hours later may stay unconfirmed, as that drift passes a second. The first such word of a process waits for a native call to be linked, and 4.0.0 cannot read a folder that has one. No real time service has been tried.
+**Cost.** Other systems are as before. A word whose next read comes many hours later may stay unconfirmed, as that drift passes a second. The first such word of a process waits for a native call to be linked, and 4.0.0 cannot read a folder that has one. No real time service has been tried.
+
+**Still open** where the system does not tell its slew (`MisreadIntentTest.aSlewThatTheSystemDoesNotTellLiftsAStoredWordOverNoLaterOne`). A margin of a ninth for words with no such figure was built, and passed that case and the trader's tests.
+It was taken back for [the reason that an earlier one was](../order-of-instructions.md#what-cannot-be-ordered): with sound clocks, a change from a long outage would lose to an earlier one.
+By their makers' manuals, macOS and Windows never slew the counter that Java reads. Neither was tried.
 
 **Test.** `OrderTest.aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne` and `aSlewThatMakesUpForAPauseConfirmsNoWordWithAnEarlyDate`, the first of `FormerLimitsTest`, and `SlewTest`.

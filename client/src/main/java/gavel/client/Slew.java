@@ -17,19 +17,14 @@ public final class Slew {
     private static final int CLOCK_MONOTONIC_RAW = 4;
     private static final Duration AT_ONCE = Duration.ofMillis(10);
 
-    private static final String SYSTEM = System.getProperty("os.name");
-
-    /** Their stopwatches are counters that no time service touches. */
-    private static final boolean NEVER_SLEWS = SYSTEM.startsWith("Mac") || SYSTEM.startsWith("Windows");
-
     private static final Optional<MethodHandle> GET_TIME =
-            SYSTEM.equals("Linux") ? Optional.of(link()) : Optional.empty();
+            System.getProperty("os.name").equals("Linux") ? Optional.of(link()) : Optional.empty();
 
     private Slew() {}
 
-    /** Only the difference between two figures of one start of the machine means anything. It is empty where that cannot be told. */
+    /** Only the difference between two figures of one start of the machine means anything. It is empty on other systems. */
     public static Optional<Long> ns() {
-        return NEVER_SLEWS ? Optional.of(0L) : GET_TIME.map(Slew::ns);
+        return GET_TIME.map(Slew::ns);
     }
 
     private static long ns(MethodHandle getTime) {

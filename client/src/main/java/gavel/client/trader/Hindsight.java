@@ -71,9 +71,8 @@ record Hindsight(long earliestNs, long latestNs, Grade grade) {
     /** Only the stopwatch can bear out the count forward. A wall clock that has been put right agrees with any error of that. */
     private static Optional<Hindsight> agreed(
             long estimateNs, Moment given, TimeBounds later, Optional<Long> slewedNs) {
-        TimeBounds back = slewedNs.map(ns -> given.until(later.at()).toNanos() - ns)
-                .map(sinceNs -> new TimeBounds(given, later.leastNs() - sinceNs, later.mostNs() - sinceNs))
-                .orElseGet(() -> later.backTo(given));
+        long sinceNs = given.until(later.at()).toNanos() - slewedNs.orElse(0L);
+        TimeBounds back = new TimeBounds(given, later.leastNs() - sinceNs, later.mostNs() - sinceNs);
         Duration gap = back.distanceTo(estimateNs);
         long latestNs = Math.max(estimateNs, back.mostNs());
         if (gap.plus(back.width()).compareTo(SHORTEST_COMMAND) <= 0) {

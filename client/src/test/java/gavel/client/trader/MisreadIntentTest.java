@@ -44,6 +44,21 @@ class MisreadIntentTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the counts from both reads agree", withExceptions = AssertionError.class)
+    void aSlewThatTheSystemDoesNotTellLiftsAStoredWordOverNoLaterOne() {
+        main.tellsSlew = false;
+        main.send(place("north", 100));
+        auction.pass(Duration.ofMinutes(2));
+        main.slew(Duration.ofSeconds(10));
+        main.send(Way.OUTAGE, replace("north", 190));
+        auction.machine().send(replace("north", 50));
+        auction.pass(Duration.ofMinutes(2));
+        main.slew(Duration.ofSeconds(-10));
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
     void aWithdrawalRowWithOneStepsLineAndAnothersAmountEndsNeither() {
         main.send(new Request.Book(List.of(wish("north", 30, "").onLine("1"))));
         main.send(new Request.Book(

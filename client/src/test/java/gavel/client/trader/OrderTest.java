@@ -190,10 +190,8 @@ class OrderTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne(boolean tellsSlew) {
-        main.tellsSlew = tellsSlew;
+    @Test
+    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
         main.slew(Duration.ofSeconds(10));
         main.send(Way.OUTAGE, replace("a", 190));
         other.send(replace("a", 50));
