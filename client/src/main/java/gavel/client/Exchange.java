@@ -248,6 +248,19 @@ public final class Exchange {
                 said -> new UrgentOrder.Holders(said.size(), Collections.frequency(said, true)));
     }
 
+    /** How many validators say that they would vote for a handover to this cluster. One on 4.0.0 lacks the route, and votes for any. */
+    CompletableFuture<Integer> acceptances(Digest next) {
+        return Futures.map(
+                Futures.then(
+                        client.clock().dateNs(),
+                        _ -> askEach(
+                                client.withPass(Call.get(Urls.acceptance(next)), key),
+                                reply -> reply.status() == 404
+                                        || reply.as(Replies.Acceptance.class).accepted(),
+                                HOLDER_PATIENCE_S)),
+                said -> Collections.frequency(said, true));
+    }
+
     /** What the first shard's processes say in time. */
     private <T> CompletableFuture<List<T>> askEach(Call call, Function<Reply, T> read, int seconds) {
         var answers = IntStream.rangeClosed(1, cluster.size())

@@ -65,7 +65,7 @@ public final class Handover {
                             + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
         }
         CompletableFuture<Outcome> ordered = Futures.then(
-                Futures.then(heirHasTheRules(), _ -> recall(exchange)),
+                Futures.then(Futures.then(heirHasTheRules(), _ -> heirIsAccepted(exchange)), _ -> recall(exchange)),
                 recalled -> recalled instanceof Outcome.Refused
                         ? CompletableFuture.completedFuture(recalled)
                         : exchange.order(Instruction.HandOver.to(heir.cluster())));
@@ -107,6 +107,20 @@ public final class Handover {
                     }
                     return true;
                 }));
+    }
+
+    /** Otherwise the order would wait in the validators, with no answer. */
+    private CompletableFuture<Boolean> heirIsAccepted(Exchange exchange) {
+        Digest next = heir.cluster().id();
+        return Futures.map(exchange.acceptances(next), accepting -> {
+            if (accepting < old.cluster().quorum()) {
+                throw new ClusterException(
+                        false,
+                        "only %d of this cluster's validators said that they accept the next one, and %d must, so nothing was done. Each administrator who agrees runs: gavel validator accept CONFIG %s"
+                                .formatted(accepting, old.cluster().quorum(), next));
+            }
+            return true;
+        });
     }
 
     /** Validators on 4.0.0 refuse the question. */

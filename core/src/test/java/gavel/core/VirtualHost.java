@@ -4,6 +4,7 @@ import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.protocol.Edition;
+import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public abstract class VirtualHost implements Host, Store {
 
     public long heapBytes = Long.MAX_VALUE;
     public long oldHeapBytes;
+    public boolean acceptsSuccessors = true;
 
     final Agenda agenda;
     final NavigableMap<byte[], byte[]> disk;
@@ -51,6 +53,11 @@ public abstract class VirtualHost implements Host, Store {
     @Override
     public boolean knows(Peer peer, Edition rules) {
         return !outdated.contains(peer);
+    }
+
+    @Override
+    public boolean acceptsSuccessor(Digest cluster) {
+        return acceptsSuccessors;
     }
 
     @Override

@@ -95,7 +95,7 @@ public final class Node implements AutoCloseable {
             this.server = new HttpsServer(site);
             closers.push(server::close);
 
-            Host host = wrap.apply(new ProcessHost(core, workers, network, store, metrics.bids()));
+            Host host = wrap.apply(new ProcessHost(core, workers, network, store, metrics.bids(), seat.successors()));
             this.validator = new Validator(cluster, self, seat.identity(), seat.share(), host);
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
@@ -180,7 +180,8 @@ public final class Node implements AutoCloseable {
         Group.warmUp();
         Seat seat = Seat.read(config);
         Jvm.whyNoVectors().ifPresent(seat.site().log(Node.class)::warn);
-        Seat adjusted = new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share());
+        Seat adjusted =
+                new Seat(seat.cluster(), adjust.apply(seat.site()), seat.identity(), seat.share(), seat.successors());
         Database database =
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self());
         boolean isFilled = Recovery.isFilled(database);

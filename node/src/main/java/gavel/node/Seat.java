@@ -9,9 +9,16 @@ import gavel.node.net.Site;
 import gavel.node.net.TlsIdentity;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
+import gavel.wire.Digest;
+import java.io.UncheckedIOException;
+import java.util.function.Predicate;
 
-/** One process's place in a cluster, with the keys to it. */
-public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare share) {
+/**
+ * One process's place in a cluster, with the keys to it.
+ *
+ * @param successors the ids of the clusters that its administrator lets take over
+ */
+public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare share, Predicate<Digest> successors) {
     static Seat read(NodeConfig config) {
         Cluster cluster = ClusterFile.read(config.cluster());
         KeyFolder keys = KeyFolder.open(config.keys());
@@ -19,6 +26,14 @@ public record Seat(Cluster cluster, Site site, SigningKey identity, KeyShare sha
         Peer self = config.peerIn(cluster, keys);
         TlsIdentity tls = Certificates.naming(cluster.roster().member(self.validator()), keys.tls());
         Site site = new Site(cluster.roster(), self, tls, cluster.id(), config.listen());
-        return new Seat(cluster, site, keys.signingKey(), share);
+        return new Seat(cluster, site, keys.signingKey(), share, next -> {
+            try {
+                return keys.accepts(cluster.roster().epoch() + 1, next);
+            } catch (IllegalArgumentException | UncheckedIOException e) {
+                // A damaged file of another cluster is no reason to stop voting in this one.
+                site.log(Seat.class).warn("no vote for a handover to {}: {}", next, e.getMessage());
+                return false;
+            }
+        });
     }
 }

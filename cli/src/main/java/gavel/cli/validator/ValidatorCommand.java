@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             Fingerprint.class,
             JoinCeremony.class,
             Genesis.class,
+            Accept.class,
             Run.class,
             Examine.class,
             Backups.Save.class,

@@ -22,6 +22,7 @@ import gavel.rehearsal.lies.ForwardingHost;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +41,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Types commands in one folder, and runs the validators that they set up in this JVM. */
 final class Administrator implements AutoCloseable {
@@ -115,6 +117,17 @@ final class Administrator implements AutoCloseable {
                         .toList())
                 .join();
         return ClusterFile.read(folder.resolve("%d/%s/cluster.json".formatted(epoch, names.getFirst())));
+    }
+
+    /** Has every validator of the cluster before this one accept it. */
+    Cluster accept(Cluster next) throws IOException {
+        try (Stream<Path> files = Files.find(folder, 3, (file, _) -> file.endsWith("cluster.json"))) {
+            files.filter(file -> next.roster().succeeds(ClusterFile.read(file)))
+                    .map(file -> file.resolveSibling("validator-0.json"))
+                    .filter(Files::exists)
+                    .forEach(config -> ok("validator accept " + config + " " + next.id()));
+        }
+        return next;
     }
 
     /** As an earlier release would have made it. It returns the fingerprint. */

@@ -77,7 +77,7 @@ class BidsAcrossHandoverTest {
 
     private static void start(int epoch, String options) throws Exception {
         MEMBERS.forEach(name -> admin.init(epoch, name, 1, ""));
-        admin.holdCeremony(epoch, MEMBERS, options + " --threshold 2");
+        admin.accept(admin.holdCeremony(epoch, MEMBERS, options + " --threshold 2"));
         admin.start(MEMBERS.stream()
                 .map(name -> epoch + "/" + name + "/validator-0.json")
                 .toArray(String[]::new));

@@ -385,7 +385,7 @@ class FollowingHandoversTest {
 
     private static Cluster start(int epoch, String options) throws Exception {
         MEMBERS.forEach(name -> admin.init(epoch, name, 1, ""));
-        Cluster made = admin.holdCeremony(epoch, MEMBERS, options + " --threshold 2");
+        Cluster made = admin.accept(admin.holdCeremony(epoch, MEMBERS, options + " --threshold 2"));
         admin.start(configs(epoch));
         return made;
     }

@@ -313,7 +313,7 @@ class HandoverTest {
 
     private Cluster start(int cluster, String options, int threshold, Edition rules) throws Exception {
         MEMBERS.forEach(name -> admin.init(cluster, name, 1, ""));
-        Cluster made = admin.holdCeremony(cluster, MEMBERS, options + " --threshold " + threshold, rules);
+        Cluster made = admin.accept(admin.holdCeremony(cluster, MEMBERS, options + " --threshold " + threshold, rules));
         admin.start(MEMBERS.stream()
                 .map(name -> cluster + "/" + name + "/validator-0.json")
                 .toArray(String[]::new));

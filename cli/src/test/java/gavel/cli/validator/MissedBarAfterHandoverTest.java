@@ -58,7 +58,7 @@ class MissedBarAfterHandoverTest {
         MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
         admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + exchange);
         MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
-        admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json");
+        admin.accept(admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json"));
         admin.start(CONFIGS);
         Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
         admin.ok("exchange enrol @anna.csv" + EXCHANGE);

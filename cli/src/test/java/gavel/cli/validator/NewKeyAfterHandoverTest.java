@@ -30,7 +30,7 @@ class NewKeyAfterHandoverTest {
         MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
         admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + exchange);
         MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
-        admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json");
+        admin.accept(admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json"));
         String[] old = {"1/a/validator-0.json", "1/b/validator-0.json"};
         admin.start(old);
         Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));

@@ -2,6 +2,7 @@ package gavel.core.host;
 
 import gavel.core.message.Message;
 import gavel.protocol.Edition;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +52,11 @@ public interface Host {
     /** Whether a process, which may be this one, had a release with these rules when it was last connected. */
     default boolean knows(Peer peer, Edition rules) {
         return true;
+    }
+
+    /** Whether this validator's administrator agrees to a handover to the cluster with this id. */
+    default boolean acceptsSuccessor(Digest cluster) {
+        return false;
     }
 
     Store store();

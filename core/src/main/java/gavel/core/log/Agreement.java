@@ -293,7 +293,7 @@ final class Agreement {
                 .get(header.commands())
                 .filter(body -> proofs.lock().isPresent()
                         || !(urgent.precede(body)
-                                || body.commands().stream().anyMatch(chain.ledger()::mustWait)
+                                || body.commands().stream().anyMatch(pool::mustWait)
                                 || body.commands().stream().anyMatch(Command::isRetired)))
                 .ifPresent(body -> {
                     round.judged = true;

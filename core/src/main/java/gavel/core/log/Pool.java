@@ -11,6 +11,7 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.ledger.Outcome;
 import gavel.protocol.log.Body;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -60,7 +61,7 @@ final class Pool {
         /** Whether it is this process that must get the command known. */
         boolean ours;
 
-        /** Whether it {@link Ledger#mustWait}, for which no leader is to blame. */
+        /** Whether it {@link Pool#mustWait}, for which no leader is to blame. */
         boolean early;
 
         long sinceNs;
@@ -125,7 +126,7 @@ final class Pool {
         }
         Waiting entry = waiting.computeIfAbsent(
                 subject, _ -> new Waiting(command, bytes, self.host().monotonicNs()));
-        entry.early = ledger.mustWait(command);
+        entry.early = mustWait(command);
         offers.onHeld(subject);
         if (ours && !entry.ours) {
             entry.ours = true;
@@ -133,6 +134,18 @@ final class Pool {
         }
         onAdded.accept(command);
         return true;
+    }
+
+    /**
+     * Whether this validator may neither propose the command nor vote for it yet. Clients follow a handover and seal their bids to
+     * the next cluster's key, so the exchange's word is not enough for one.
+     */
+    boolean mustWait(Command command) {
+        return ledger.mustWait(command)
+                || (command instanceof Order order
+                        && order.instruction() instanceof Instruction.HandOver(var roster, var key)
+                        && ledger.judge(order) instanceof Outcome.Applied
+                        && !self.host().acceptsSuccessor(new Cluster(roster, key).id()));
     }
 
     void onSubmit(Peer from, Command command) {
@@ -221,7 +234,7 @@ final class Pool {
         }
         for (Waiting entry : waiting.values()) {
             boolean wasEarly = entry.early;
-            entry.early = ledger.mustWait(entry.command);
+            entry.early = mustWait(entry.command);
             if (wasEarly) {
                 entry.sinceNs = self.host().monotonicNs();
             } else if (entry.excuses > 0) {
@@ -239,6 +252,10 @@ final class Pool {
         long nowNs = self.host().monotonicNs();
         for (Waiting entry : waiting.values()) {
             if (nowNs - entry.resendNs >= 0) {
+                if (entry.early && !mustWait(entry.command)) {
+                    entry.early = false;
+                    entry.sinceNs = nowNs;
+                }
                 entry.resends++;
                 entry.resendNs = nowNs + (entry.waitNs() << Math.min(entry.resends, MAX_BACKOFF_SHIFT));
                 resend(entry);

@@ -86,6 +86,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.BLOCKS, audit::blocks),
                 get(Urls.SUCCESSOR, audit::successor).openTo(ANYONE),
                 get(Urls.HANDOVER, audit::handover).openTo(ANYONE),
+                get(Urls.acceptance(":cluster"), audit::acceptance),
                 get(Urls.RULES, audit::rules).openTo(ANYONE),
                 get(Urls.INHERITANCE, audit::inheritance).openTo(ANYONE),
                 get(Urls.inheritedName(":auction"), audit::inheritedName).openTo(ANYONE),

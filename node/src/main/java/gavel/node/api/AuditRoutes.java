@@ -92,6 +92,11 @@ final class AuditRoutes {
         CurrentLedger.read(backend, request, () -> request.reply(Replies.BarredKey.of(backend.ledger(), key)));
     }
 
+    void acceptance(Request request) {
+        Digest next = Request.parse("the path", () -> Digest.fromHex(request.path("cluster")));
+        request.reply(new Replies.Acceptance(backend.validator().self().host().acceptsSuccessor(next)));
+    }
+
     void rules(Request request) {
         CurrentLedger.read(
                 backend,

@@ -10,6 +10,7 @@ import gavel.crypto.field.Fields;
 import gavel.node.net.Network;
 import gavel.node.net.Protocols;
 import gavel.protocol.Edition;
+import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -37,15 +39,23 @@ public final class ProcessHost implements Host {
     private final Network<Message> network;
     private final Store store;
     private final Meter meter;
+    private final Predicate<Digest> successors;
     private final Riders riders;
     private final RandomGenerator random = new SecureRandom();
 
-    public ProcessHost(CoreThread core, Workers pool, Network<Message> network, Store store, Meter meter) {
+    public ProcessHost(
+            CoreThread core,
+            Workers pool,
+            Network<Message> network,
+            Store store,
+            Meter meter,
+            Predicate<Digest> successors) {
         this.core = core;
         this.pool = pool;
         this.network = network;
         this.store = store;
         this.meter = meter;
+        this.successors = successors;
         this.riders = new Riders(core, (to, message) -> network.send(to, message, message.bulk()));
     }
 
@@ -84,6 +94,11 @@ public final class ProcessHost implements Host {
         return network.protocol(peer)
                 .filter(version -> Protocols.edition(version).has(rules))
                 .isPresent();
+    }
+
+    @Override
+    public boolean acceptsSuccessor(Digest cluster) {
+        return successors.test(cluster);
     }
 
     @Override

@@ -11,6 +11,7 @@ import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.KeyFile;
 import gavel.protocol.file.Presence;
+import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -150,6 +151,22 @@ public final class KeyFolder {
         DurableFiles.writeSecret(genesisMark(cluster, shard), new byte[0]);
     }
 
+    /** Whether the administrator has joined the ceremony of that epoch's cluster, or has named it to {@link #accept}. */
+    public boolean accepts(int epoch, Digest cluster) {
+        Path share = shareFile(epoch, cluster);
+        return Presence.exists(acceptanceMark(cluster))
+                || (Presence.exists(share)
+                        && SHARE.read(share).cluster().cluster().id().equals(cluster));
+    }
+
+    public void accept(Digest successor) {
+        DurableFiles.writeSecret(acceptanceMark(successor), new byte[0]);
+    }
+
+    private Path acceptanceMark(Digest cluster) {
+        return path.resolve("accepted-" + cluster);
+    }
+
     private Share readOwn(Path file) {
         Share share = SHARE.read(file);
         requireOwn(file, share.share(), share.cluster().cluster());
@@ -169,14 +186,18 @@ public final class KeyFolder {
     }
 
     private Path genesisMark(Cluster cluster, int shard) {
-        return path.resolve("begun-" + label(cluster) + "-shard-" + shard);
+        return path.resolve("begun-" + label(cluster.roster().epoch(), cluster.id()) + "-shard-" + shard);
     }
 
     private Path shareFile(Cluster cluster) {
-        return path.resolve("share-" + label(cluster) + ".json");
+        return shareFile(cluster.roster().epoch(), cluster.id());
     }
 
-    private static String label(Cluster cluster) {
-        return cluster.roster().epoch() + "-" + cluster.id().toString().substring(0, 12);
+    private Path shareFile(int epoch, Digest cluster) {
+        return path.resolve("share-" + label(epoch, cluster) + ".json");
+    }
+
+    private static String label(int epoch, Digest cluster) {
+        return epoch + "-" + cluster.toString().substring(0, 12);
     }
 }

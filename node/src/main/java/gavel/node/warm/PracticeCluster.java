@@ -63,7 +63,7 @@ final class PracticeCluster implements AutoCloseable {
                 Site site = new Site(
                         roster, new Peer(i + 1, 0), tls.get(i), cluster.id(), Optional.empty(), new NOPLoggerFactory());
                 Seat seat =
-                        new Seat(cluster, site, identities.get(i), keys.get(i).share());
+                        new Seat(cluster, site, identities.get(i), keys.get(i).share(), _ -> false);
                 ports.removeFirst().close();
                 ports.removeFirst().close();
                 nodes.add(Node.inMemory(seat, host -> wrap.apply(seat, host)));

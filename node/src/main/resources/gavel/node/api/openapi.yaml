@@ -645,6 +645,20 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Handover"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/log/acceptances/{cluster}:
+    get:
+      operationId: acceptance
+      summary: Whether this validator would vote for a handover to a cluster, for the exchange
+      security: [{pass: []}]
+      parameters:
+        - {name: cluster, in: path, required: true, description: The next cluster's id., schema: {type: string}}
+      responses:
+        "200":
+          description: It is this validator's word alone, and a handover needs a quorum's.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Acceptance"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/log/rules:
     get:
       operationId: rules
@@ -1746,6 +1760,11 @@ components:
     Refusal:
       type: string
       enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, not_upgraded]
+    Replies.Acceptance:
+      type: object
+      required: [accepted]
+      properties:
+        accepted: {type: boolean}
     Replies.AccountRows:
       type: object
       required: [rows]

@@ -118,7 +118,7 @@ class HeavyFramesTest {
                 host.join().work(Host.Priority.NORMAL, workerIsFree::join, _ -> {});
             });
             DiskStore store = new DiskStore(database, core, Throwable::printStackTrace, _ -> {});
-            host.complete(new ProcessHost(core, workers, receiver, store, Meter.NONE));
+            host.complete(new ProcessHost(core, workers, receiver, store, Meter.NONE, _ -> false));
             core.start(() -> {});
             Message heavy = new LogMessage.SnapshotPage(1, 1, new byte[HeavyFrames.LIGHT_BYTES + 1]);
             for (int liar : List.of(2, 3)) {

@@ -102,6 +102,9 @@ public final class Replies {
     /** The edition of the ledger's rules. */
     public record Rules(Edition edition) {}
 
+    /** Whether the validator would vote for a handover to a cluster. */
+    public record Acceptance(boolean accepted) {}
+
     /** Whether this cluster has yet to take over from the one before it. */
     public record Inheritance(boolean awaited) {}
 

@@ -58,6 +58,10 @@ public final class Urls {
         return "/v1/log/inherited-names/" + auction;
     }
 
+    public static String acceptance(Object cluster) {
+        return "/v1/log/acceptances/" + cluster;
+    }
+
     public static String barredKey(Object key) {
         return "/v1/log/barred-keys/" + key;
     }

@@ -51,6 +51,13 @@ public record ClusterFolder(Path dir) {
                 addresses);
     }
 
+    /** Has every administrator accept a handover to that cluster. */
+    public void accept(Cluster next) {
+        for (int validator = 1; validator <= roster().members().size(); validator++) {
+            KeyFolder.open(keys(validator)).accept(next.id());
+        }
+    }
+
     private static ClusterFolder create(
             Path dir,
             Optional<Cluster> previous,

@@ -6,6 +6,7 @@ import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
 import gavel.protocol.Edition;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +43,11 @@ public abstract class ForwardingHost implements Host {
     @Override
     public boolean knows(Peer peer, Edition rules) {
         return host.knows(peer, rules);
+    }
+
+    @Override
+    public boolean acceptsSuccessor(Digest cluster) {
+        return host.acceptsSuccessor(cluster);
     }
 
     @Override

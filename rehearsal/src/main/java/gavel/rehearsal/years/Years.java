@@ -175,6 +175,7 @@ public final class Years {
                 Network network = new Network(folder.cluster())) {
             Client heir = network.client();
             List<Balance> before = balances(client, Optional.of(auctions.getLast()));
+            cluster.folder().accept(folder.cluster());
             Trading.accept(new Handover(client, exchange, heir, exchange).run());
             Digest empty = new Trading(exchange, 0).holdAuction(heir, "no-bids");
             requireSame(before, balances(heir, Optional.of(empty)), "the balances after the handover");
