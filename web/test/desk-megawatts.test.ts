@@ -93,6 +93,27 @@ test("an open dialog takes nothing from the step that another machine's book put
   await market.gavel("exchange", "cancel", "moved", "--reason", "Done");
 });
 
+test("a new price in an outage keeps the megawatts of the change before it", async () => {
+  const auction = await list("cut", "+100m");
+  await market.bid("hydro", auction, "set", book("first,30,70,"));
+  const desk = await market.openAt(auction, address);
+  await press(desk, "Change the bid of 30.00 on first");
+  await desk.getByLabel("New price").fill("30");
+  await desk.getByLabel("New quantity").fill("10");
+  const signal = await market.freezer([1, 2, 3, 4]);
+  signal("SIGSTOP");
+  try {
+    await press(desk, "Replace");
+    await row(desk, "70 MW at 30.00", "replacement pending").waitFor();
+    await press(desk, "Change the bid of 30.00 on first");
+    assert.equal(await desk.getByLabel("New quantity").inputValue(), "10");
+    await see(desk, "Your change to 10 MW at 30.00 has no receipt yet");
+  } finally {
+    signal("SIGCONT");
+  }
+  await market.gavel("exchange", "cancel", "cut", "--reason", "Done");
+});
+
 test("the TypeScript client calls the cheapest bids unfunded once the exposure exceeds the funds", async () => {
   const auction = await list("limited", "+1h");
   const { client } = market;

@@ -19,6 +19,9 @@ interface Props {
   onClose(): void;
 }
 
+/** The trader's latest word, if it is a replacement that may yet count. */
+const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
+
 export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
@@ -26,8 +29,9 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
   // Once a cancelled listing has a successor, its bids are excluded here and wait there.
   const movedOn = ({ state }: OwnBid) => state === "excluded";
   const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other) || movedOn(other)));
+  const meant = pending(bid) ?? bid;
   const isAsShown = onLot.some(
-    (now) => now.line === bid.line && now.reference === bid.reference && ask(now) === ask(bid),
+    (now) => now.line === bid.line && now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant),
   );
   const give = (form: Form) => {
     (isAsShown ? onSend : onPreview)(form);
@@ -46,6 +50,7 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
         <h2 id="change">
           Your bid{bid.amount && ` of ${ask(bid)}`} on {bid.lot} in {auction.name}
         </h2>
+        {isAsShown && meant !== bid && <Notice tone="wait">Your change to {ask(meant)} has no receipt yet.</Notice>}
         {!isAsShown && (
           <Notice tone="wait">
             That has changed since you opened this. On {bid.lot} you now have{" "}
@@ -60,13 +65,13 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
           {terms.divisible.has(bid.lot) && (
             <label>
               New quantity (MW)
-              <input name="quantity" inputMode="numeric" defaultValue={bid.quantity} required />
+              <input name="quantity" inputMode="numeric" defaultValue={meant.quantity} required />
             </label>
           )}
           {terms.takesDeposits && (
             <label>
               New deposit
-              <input name="deposit" inputMode="decimal" placeholder={amount(bid.deposit)} />
+              <input name="deposit" inputMode="decimal" placeholder={meant === bid ? amount(bid.deposit) : "As before"} />
             </label>
           )}
         </div>

@@ -61,6 +61,22 @@ class MegawattBidsTest {
     }
 
     @Test
+    void aSavedListIsSetOnlyIfItsLotsDeliverWhatItSays() {
+        list("limit");
+        gives(0, "bid place quarter 30 --quantity 7");
+        String saved = gives(0, "bid list --csv").out();
+        assertThat(saved).contains(",2027-03-01T14:00+01:00,15,");
+
+        assertThat(gives(2, "bid set " + venue.file(saved.replace("+01:00,15,", "+01:00,240,")))
+                        .err())
+                .contains("row 2, column minutes");
+        assertThat(gives(2, "bid send " + venue.file(saved.replace("03-01T14", "02-28T14")))
+                        .err())
+                .contains("row 2, column delivery_start");
+        gives(0, "bid set " + venue.file(saved));
+    }
+
+    @Test
     void aQuantityThatIsMissingMisplacedOrUncoveredStopsTheFile() {
         list("deposit");
         Path file = venue.file("""

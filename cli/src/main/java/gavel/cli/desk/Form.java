@@ -1,5 +1,6 @@
 package gavel.cli.desk;
 
+import java.util.Map;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
@@ -39,6 +40,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
      *
      * @param ifLatest see {@link Repricing}
      * @param unreferenced see {@link BidName}
+     * @param delivery see {@link Wish}
      * @param number the row's in its file, for error messages
      */
     record Row(
@@ -51,23 +53,24 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
             Optional<String> slot,
             Optional<Digest> ifLatest,
             Optional<Boolean> unreferenced,
+            Optional<Map<String, String>> delivery,
             Optional<Long> number) {
 
         private static Row of(Wish wish) {
             BidName name = new BidName("", wish.lot(), wish.reference(), wish.line(), wish.row());
-            return of(name, Optional.of(wish.amount()), wish.quantity(), wish.deposit());
+            return of(name, Optional.of(wish.amount()), wish.quantity(), wish.deposit(), wish.delivery());
         }
 
         private static Row of(Repricing change) {
-            return of(change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit());
+            return of(change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit(), Map.of());
         }
 
         private static Row of(BidName name) {
-            return of(name, name.amount(), name.quantity(), Optional.empty());
+            return of(name, name.amount(), name.quantity(), Optional.empty(), Map.of());
         }
 
         private static Row of(
-                BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit) {
+                BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit, Map<String, String> delivery) {
             return new Row(
                     name.lot(),
                     amount.map(Money::toString),
@@ -78,6 +81,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
                     filled(Optional.of(name.which())),
                     Optional.empty(),
                     Optional.of(true).filter(_ -> name.unreferenced()),
+                    Optional.of(delivery).filter(cells -> !cells.isEmpty()),
                     name.row());
         }
 
@@ -99,7 +103,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
 
         private Wish wish() {
             return new Wish(
-                    Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number);
+                    Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number, delivery.orElse(Map.of()));
         }
 
         private Repricing repricing() {

@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import java.util.stream.Stream;
 import gavel.protocol.Money;
 import java.math.BigDecimal;
 import java.util.List;
@@ -13,8 +14,9 @@ import java.util.stream.IntStream;
  * How a spreadsheet shows a stored number. People go by what it shows, so a number is read as shown or refused.
  *
  * @param looks one for each part of the code that a positive number may be shown by
+ * @param before the words that it shows before a text
  */
-record CellFormat(String code, List<Look> looks) {
+record CellFormat(String code, List<Look> looks, String before, String after) {
     private static final String LITERAL = "\"(?<quoted>[^\"]*)\"|\\\\(?<escaped>.)|\\[\\$(?<sign>[^]-]*)[^]]*]";
     private static final String UNSEEN = "\\[[^]]*]|[_*].";
     private static final Pattern TOKEN = Pattern.compile(LITERAL + "|" + UNSEEN
@@ -34,11 +36,13 @@ record CellFormat(String code, List<Look> looks) {
     static CellFormat of(String code) {
         StringBuilder digits = new StringBuilder();
         StringBuilder words = new StringBuilder();
+        int textAt = -1;
         for (MatchResult token :
                 TOKEN.matcher(code.isEmpty() ? "General" : code).results().toList()) {
             String digit = token.group("general") != null ? ALL_DIGITS : token.group("digit");
             digits.append(Objects.toString(digit, ""));
             words.append(";".equals(digit) ? "\0" : "");
+            textAt = token.group().equals("@") ? words.length() : textAt;
             for (String group : List.of("quoted", "escaped", "sign", "bare")) {
                 words.append(Objects.toString(token.group(group), ""));
             }
@@ -51,7 +55,26 @@ record CellFormat(String code, List<Look> looks) {
                 code,
                 IntStream.range(0, parts)
                         .mapToObj(i -> new Look(places[i], Texts.visible(around[i])))
-                        .toList());
+                        .toList(),
+                textAt < 0 ? "" : words.substring(words.lastIndexOf("\0", textAt - 1) + 1, textAt),
+                textAt < 0 ? "" : words.substring(textAt).split("\0", -1)[0]);
+    }
+
+    /** A cell that may be shown by any of these must fit them all. */
+    CellFormat or(List<CellFormat> others) {
+        CellFormat all = this;
+        for (CellFormat other : others) {
+            all = new CellFormat(
+                    all.code + " or " + other.code,
+                    Stream.concat(all.looks.stream(), other.looks.stream()).distinct().toList(),
+                    all.before + other.before,
+                    all.after + other.after);
+        }
+        return all;
+    }
+
+    String shown(String text) {
+        return text.isEmpty() ? text : before + text + after;
     }
 
     /** A spreadsheet that uses decimal commas turns a typed 12.05 into the twelfth of May, stored as about 46000. */

@@ -21,7 +21,7 @@ final class Extras {
     private static final Set<String> HARMLESS =
             Set.of("note", "notes", "comment", "comments", "remark", "remarks", CURRENCY);
     private static final Set<String> ONLY_IN_LISTS =
-            Set.of("border", "eic", "delivery_start", "minutes", "auction", "version");
+            Set.of("border", "eic", "delivery_start", "minutes", "auction", "version", "state", "filled", "slot");
     private static final Pattern EUROS = Pattern.compile("(?i)(" + Decimals.EUROS + ")?");
 
     /** What a title may say unmarked: what the file is, for which day, and that it is in euros. No number may scale those. */
@@ -122,9 +122,11 @@ final class Extras {
                 || layout.passed().contains(heading);
     }
 
-    /** A list of bids, known by its stamps, only repeats its auction and what its lots deliver. A trader's own file could mean others. */
+    /** A list of bids, known by its stamps, only repeats what Gavel knows. A trader's own file could mean other things. */
     private static boolean isOutOfPlace(Header header, int column, Sheet.Layout<?> layout) {
-        return ONLY_IN_LISTS.contains(header.headings().get(column))
+        String heading = header.headings().get(column);
+        return ONLY_IN_LISTS.contains(heading)
+                && !layout.columns().contains(heading)
                 && layout.passed().contains("stamp")
                 && !header.headings().contains("stamp");
     }

@@ -2,7 +2,9 @@ package gavel.client.sheet;
 
 import static gavel.client.sheet.Parts.attribute;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import javax.xml.stream.XMLStreamReader;
 
@@ -12,14 +14,33 @@ import javax.xml.stream.XMLStreamReader;
  */
 final class Formats implements Parts.Reader {
     private final Map<String, CellFormat> byId = new HashMap<>();
+    private final List<String> idsOfStyles = new ArrayList<>();
     private boolean listing;
+    private boolean listingStyles;
 
     CellFormat of(String id) {
         return byId.computeIfAbsent(id, _ -> CellFormat.of(builtIn(Integer.parseInt(id))));
     }
 
+    /** By a cell's style, the formats that show words beside a text. */
+    Map<String, CellFormat> wordedStyles() {
+        Map<String, CellFormat> worded = new HashMap<>();
+        for (int style = 0; style < idsOfStyles.size(); style++) {
+            CellFormat format = byId.getOrDefault(idsOfStyles.get(style), CellFormat.GENERAL);
+            if (!(format.before() + format.after()).isBlank()) {
+                worded.put(String.valueOf(style), format);
+            }
+        }
+        return worded;
+    }
+
     @Override
     public void onElement(String part, String element, XMLStreamReader xml) {
+        if (element.endsWith("Xfs")) {
+            listingStyles = element.equals("cellXfs");
+        } else if (listingStyles && element.equals("xf")) {
+            idsOfStyles.add(attribute(xml, "numFmtId"));
+        }
         if (!element.equals("numFmt")) {
             listing = element.equals("numFmts");
         } else if (listing) {

@@ -1,5 +1,6 @@
 package gavel.client.sheet;
 
+import java.util.Locale;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
@@ -40,6 +41,10 @@ final class Parts {
 
     static String attribute(XMLStreamReader xml, String name) {
         return Objects.requireNonNullElse(xml.getAttributeValue(null, name), "");
+    }
+
+    static String file(String path) {
+        return path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
     }
 
     private static void scan(String part, XMLStreamReader xml, List<Reader> readers) throws XMLStreamException {

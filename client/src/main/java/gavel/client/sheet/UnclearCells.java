@@ -1,10 +1,10 @@
 package gavel.client.sheet;
 
 import static gavel.client.sheet.Parts.attribute;
+import static gavel.client.sheet.Parts.file;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -28,9 +28,13 @@ final class UnclearCells implements Parts.Reader {
     private int spanCount;
     private String address = "";
 
+    String fileOf(String sheetId) {
+        return sheetFiles.getOrDefault(sheetId, "");
+    }
+
     /** The line of that sheet with such cells marked. */
     Grid.Line mark(String sheetId, Grid.Line line) {
-        var columns = spans.get(sheetFiles.getOrDefault(sheetId, ""));
+        var columns = spans.get(fileOf(sheetId));
         if (columns == null) {
             return line;
         }
@@ -87,7 +91,4 @@ final class UnclearCells implements Parts.Reader {
         }
     }
 
-    private static String file(String path) {
-        return path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
-    }
 }

@@ -2,6 +2,7 @@ package gavel.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.IntFunction;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.math.MathContext;
 import java.time.LocalDateTime;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,8 +44,11 @@ final class XlsxGrids {
 
     private final Calculation calculation = new Calculation();
     private final Formats formats = new Formats();
+    private final ConditionalFormats conditional = new ConditionalFormats();
     private final UnclearCells unclear = new UnclearCells();
     private final MarkedTexts marked = new MarkedTexts();
+
+    private WordedCells worded = new WordedCells(Map.of());
 
     private XlsxGrids() {}
 
@@ -62,7 +67,11 @@ final class XlsxGrids {
                 throw new IllegalArgumentException("it is a zip file but no xlsx workbook: save it as xlsx or CSV");
             }
             styled = hasStyles(zip);
-            Parts.scan(zip, List.of(calculation, formats, unclear, marked));
+            Parts.scan(zip, List.of(calculation, formats, conditional, unclear, marked));
+            if (!formats.wordedStyles().isEmpty()) {
+                worded = new WordedCells(formats.wordedStyles());
+                Parts.scan(zip, List.of(worded));
+            }
         }
         // It reads from memory, so there is nothing to close.
         ReadableWorkbook workbook =
@@ -101,31 +110,40 @@ final class XlsxGrids {
     private Stream<Grid.Line> lines(org.dhatim.fastexcel.reader.Sheet sheet, String usualFormat) {
         // A row need not give its number. The library then counts rows, and can put it above the one before.
         AtomicInteger number = new AtomicInteger();
+        String file = unclear.fileOf(sheet.getId());
+        var conditions = conditional.in(file);
         try {
             return sheet.openStream()
-                    .map(row -> new Grid.Line(
-                            number.updateAndGet(before -> Math.max(before + 1, row.getRowNum())),
-                            row.stream()
-                                    .limit(MAX_COLUMNS)
-                                    .map(cell -> cell(cell, usualFormat))
-                                    .toList()))
+                    .map(row -> {
+                        int at = number.updateAndGet(before -> Math.max(before + 1, row.getRowNum()));
+                        var inRow = conditions.apply(at - 1);
+                        return new Grid.Line(
+                                at,
+                                row.stream()
+                                        .limit(MAX_COLUMNS)
+                                        .map(cell -> cell(cell, usualFormat, inRow, column -> worded.at(file, at - 1, column)))
+                                        .toList());
+                    })
                     .map(line -> unclear.mark(sheet.getId(), line));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private Grid.Cell cell(@Nullable Cell cell, String usualFormat) {
+    private Grid.Cell cell(@Nullable Cell cell, String usualFormat, IntFunction<List<CellFormat>> conditions, IntFunction<CellFormat> ofText) {
         if (cell == null) {
             return Grid.Cell.EMPTY;
         }
         if (cell.getFormula() != null && (calculation.isPending() || cell.getRawValue() == null)) {
             return new Grid.Cell(Grid.Cell.Kind.UNCALCULATED, Texts.clean("=" + cell.getFormula()));
         }
+        CellFormat own = cell.getValue() instanceof BigDecimal
+                ? formats.of(Objects.toString(cell.getDataFormatId(), usualFormat))
+                : ofText.apply(cell.getColumnIndex());
+        CellFormat format = own.or(conditions.apply(cell.getColumnIndex()));
         if (cell.getValue() instanceof BigDecimal number) {
             BigDecimal shown = number.round(SHOWN_DIGITS).stripTrailingZeros();
             String digits = Math.abs(shown.scale()) < 40 ? shown.toPlainString() : shown.toString();
-            CellFormat format = formats.of(Objects.toString(cell.getDataFormatId(), usualFormat));
             return format.isDate()
                     ? new Grid.Cell(Grid.Cell.Kind.DATE, date(cell, number).orElse(digits), format)
                     : new Grid.Cell(Grid.Cell.Kind.NUMBER, digits, format);
@@ -135,8 +153,8 @@ final class XlsxGrids {
             case FORMULA ->
                 cell.getText().matches("#[A-Z/0]+[!?]?")
                         ? new Grid.Cell(Grid.Cell.Kind.ERROR, cell.getText())
-                        : text(cell);
-            default -> text(cell);
+                        : text(cell, format);
+            default -> text(cell, format);
         };
     }
 
@@ -151,10 +169,10 @@ final class XlsxGrids {
         return Optional.of((time.toLocalDate() + " " + time.toLocalTime()).replaceFirst(" 00:00$", ""));
     }
 
-    private Grid.Cell text(Cell cell) {
-        Grid.Cell plain = Grid.Cell.of(ESCAPE.matcher(cell.getText())
+    private Grid.Cell text(Cell cell, CellFormat format) {
+        Grid.Cell plain = Grid.Cell.of(format.shown(ESCAPE.matcher(cell.getText())
                 .replaceAll(
-                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
+                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))));
         return marked.has(cell.getText()) ? new Grid.Cell(Grid.Cell.Kind.PIECES, plain.text()) : plain;
     }
 }

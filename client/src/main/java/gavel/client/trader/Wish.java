@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.Map;
 import gavel.client.sheet.PriceUnit;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
@@ -19,6 +20,7 @@ import java.util.regex.Pattern;
  * @param reference the trader's own note, which never leaves its machine. It may be empty
  * @param line the number of the line that it is to take. If it is empty, the library chooses
  * @param row where it is in its file, for error messages
+ * @param delivery by column, what a saved list says that the lot delivers. It must be so
  */
 public record Wish(
         String lot,
@@ -27,7 +29,8 @@ public record Wish(
         Optional<Money> deposit,
         String reference,
         String line,
-        Optional<Long> row) {
+        Optional<Long> row,
+        Map<String, String> delivery) {
     /** What a table of bids that Gavel wrote has besides. A file may keep these columns, whether or not it uses them. */
     static final List<String> LISTED = List.of(
             "amount",
@@ -52,8 +55,8 @@ public record Wish(
     public static final Sheet.Layout<Wish> BOOK =
             new Sheet.Layout<>(FILE.required(), FILE.optional(), LISTED, true, Wish::in);
 
-    private static final Pattern ENDED =
-            Pattern.compile("(?i)withdrawn|replaced|refused|excluded|revoked|suspended|lot_withdrawn|incomplete|void");
+    private static final Pattern LIVE = Pattern.compile(
+            "(?i)(unconfirmed|acknowledged|waiting|revealed|won|lost|applied|unfunded|over_deposit|unopenable|bad_signature)(, .*)?");
     private static final int MAX_REFERENCE_LENGTH = 200;
 
     public Wish {
@@ -61,6 +64,11 @@ public record Wish(
         Ask.check(quantity);
         reference = Texts.clean(checked(reference));
         line = BidName.line(line);
+        delivery = Map.copyOf(delivery);
+    }
+
+    public Wish(String lot, Money amount, Optional<Integer> quantity, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
+        this(lot, amount, quantity, deposit, reference, line, row, Map.of());
     }
 
     public Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {
@@ -76,11 +84,11 @@ public record Wish(
     }
 
     public Wish onLine(String number) {
-        return new Wish(lot, amount, quantity, deposit, reference, number, row);
+        return new Wish(lot, amount, quantity, deposit, reference, number, row, delivery);
     }
 
     public Wish withQuantity(int megawatts) {
-        return new Wish(lot, amount, Optional.of(megawatts), deposit, reference, line, row);
+        return new Wish(lot, amount, Optional.of(megawatts), deposit, reference, line, row, delivery);
     }
 
     Ask ask() {
@@ -114,7 +122,8 @@ public record Wish(
                 row.deposit(),
                 row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
                 row.text("line", BidName::line).orElse(""),
-                Optional.of(row.number()));
+                Optional.of(row.number()),
+ StatedDelivery.in(row));
     }
 
     private static String checked(String reference) {
@@ -126,7 +135,7 @@ public record Wish(
     }
 
     private static String unended(String state) {
-        if (ENDED.matcher(state).lookingAt()) {
+        if (!LIVE.matcher(state).matches()) {
             throw new IllegalArgumentException("this bid is listed as " + Texts.quote(state)
                     + ", and this would place it: delete the row, or empty this cell");
         }

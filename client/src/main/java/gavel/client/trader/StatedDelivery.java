@@ -1,0 +1,57 @@
+package gavel.client.trader;
+
+import gavel.client.Times;
+import gavel.client.sheet.Row;
+import gavel.client.sheet.Texts;
+import gavel.protocol.market.Product;
+import java.time.OffsetDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a row of a saved list says that its lot delivers. One that contradicts its lot was made for another day or direction. */
+final class StatedDelivery {
+    private static final List<String> COLUMNS = List.of("border", "eic", "delivery_start", "minutes");
+
+    private StatedDelivery() {}
+
+    static Map<String, String> in(Row row) {
+        Map<String, String> cells = new HashMap<>();
+        COLUMNS.forEach(column -> row.note(column, Texts::visible).ifPresent(text -> cells.put(column, text)));
+        return cells;
+    }
+
+    static Optional<String> mistake(Wish wish, Optional<Product> product) {
+        for (String column : COLUMNS) {
+            String stated = wish.delivery().get(column);
+            Optional<String> listed = product.flatMap(it -> listed(it, column));
+            if (stated != null && listed.filter(text -> agree(column, stated, text)).isEmpty()) {
+                return Optional.of(wish.mistake(
+                        column,
+                        "the lot is listed with %s, not %s. If you mean this lot, delete the column"
+                                .formatted(listed.map(Texts::quote).orElse("none"), Texts.quote(stated))));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> listed(Product product, String column) {
+        return switch (column) {
+            case "border" -> product.border();
+            case "eic" -> product.eic();
+            case "delivery_start" -> product.deliveryStart();
+            default -> Optional.of(String.valueOf(product.minutes()));
+        };
+    }
+
+    private static boolean agree(String column, String stated, String listed) {
+        try {
+            return column.equals("delivery_start")
+                    ? Times.parse(stated).isEqual(OffsetDateTime.parse(listed))
+                    : stated.equalsIgnoreCase(Texts.visible(listed));
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+}
