@@ -1,5 +1,7 @@
 package gavel.oracle;
 
+import gavel.oracle.history.Shown;
+import gavel.oracle.history.Answer;
 import static gavel.oracle.Transcript.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +123,58 @@ class FalseAnswersTest {
                 other java lost_receipt> withdraw north
                 main late_read> replace north 20
                 other java> list
+                """);
+    }
+
+    @Test
+    void aBidIsNotConfirmedByAnotherWithItsAmountAndNotItsReference() {
+        assertThat(Oracle.play(Transcript.steps("""
+                other> place north 20
+                main late_read> place north 20 a
+                """)).getLast().answer().verdict()).isEqualTo(Answer.Verdict.FAILED);
+    }
+
+    @Test
+    void aMovedBidIsListedAsWithdrawnOnceItsWithdrawalHasItsDate() {
+        assertThat(Oracle.play(Transcript.steps("""
+                main java> set DE 26x66 p
+                other> set DE 28x68 p #2
+                other> replace DE 29x69 p
+                main java outage> withdraw DE p
+                main java> resend
+                main> list
+                """)).getLast().answer().bids()).extracting(Shown::state).containsOnly(Shown.State.ENDED);
+    }
+
+    @Test
+    void aRowIsNotSaidToWaitBehindABidThatItsFilePlaces() {
+        check("""
+                main> set north 50
+                main> replace north 20
+                postpone
+                main java> place north 20, north 50
+                """);
+    }
+
+    @Test
+    void aNewBidThatGivesWayToAWaitingOneDoesNotStand() {
+        check("""
+                main> place north 20
+                postpone
+                other late_read> place north 26
+                stands nothing
+                """);
+    }
+
+    @Test
+    void norOneThatWasWithdrawnBeforeThePostponement() {
+        check("""
+                main> place north 40
+                main> withdraw north
+                postpone
+                other unread> place north 40
+                other> resend
+                stands nothing
                 """);
     }
 }

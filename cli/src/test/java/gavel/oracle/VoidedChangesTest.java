@@ -7,7 +7,7 @@ import gavel.oracle.history.Answer.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** A machine changes a bid without knowing that it is void, and that another has placed it anew. */
 class VoidedChangesTest {
@@ -76,7 +76,7 @@ class VoidedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the withdrawal follows the bid", withExceptions = AssertionError.class)
+    
     void aNewAmountAfterAWithdrawalIsNotLost() {
         check("""
                 other> place north 30 a
@@ -90,7 +90,7 @@ class VoidedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the book is confirmed over it", withExceptions = AssertionError.class)
+    
     void aBookThatSleptEndsNoLaterChange() {
         check("""
                 main java> place north 20
@@ -99,6 +99,36 @@ class VoidedChangesTest {
                 main java asleep> set
                 other> replace north 20
                 stands north 20
+                """);
+    }
+
+    @Test
+    void aNewAmountThatCannotFollowAWithdrawalFailsEveryListUntilTheTraderDecides() {
+        assertThat(Oracle.play(Transcript.steps("""
+                other> place north 30
+                revoke
+                main> place north 30
+                other outage> withdraw north
+                other outage> replace north 50
+                other> resend
+                other> list
+                other> place north 50
+                other> list
+                """)))
+                .extracting(step -> step.answer().verdict())
+                .endsWith(Verdict.FAILED, Verdict.CONFIRMED, Verdict.CONFIRMED);
+    }
+
+    @Test
+    void aNewAmountOverridesNoLaterOne() {
+        check("""
+                other> place north 30 a
+                revoke
+                main> place north 30 a
+                other outage> replace north 50 a
+                main> replace north 40 a
+                other> resend
+                stands north 40
                 """);
     }
 }

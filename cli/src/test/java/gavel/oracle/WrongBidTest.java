@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
@@ -94,7 +94,7 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every row that is passed over fails its command", withExceptions = AssertionError.class)
+    
     void aWithdrawalIsStillConfirmedOnceAnotherBidHasItsLine() {
         List<Played> played = Oracle.play(Transcript.steps("""
                 main> place north 30 b
@@ -580,7 +580,7 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a line that the file names is taken to change", withExceptions = AssertionError.class)
+    
     void norABidOnALineWhoseRowIsPassedOver() {
         check("""
                 main> place DE 40x80
@@ -590,7 +590,7 @@ class WrongBidTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it has ended the bid on its line by then", withExceptions = AssertionError.class)
+    
     void aRowThatGivesWayLeavesItsLineAsItWas() {
         check("""
                 other> place north 50
@@ -623,6 +623,61 @@ class WrongBidTest {
                 main outage> replace north 10 a
                 main> resend
                 stands north 10
+                """);
+    }
+
+    @Test
+    void aResendPlacesNoWaitingBidOverANewOne() {
+        check("""
+                main> place north 20
+                cancel
+                main> replace north 20
+                postpone
+                other unread> place north 26
+                main> resend
+                stands north 26
+                """);
+    }
+
+    @Test
+    void aRelistedLotRevivesNoRowThatABookHadDropped() {
+        check("""
+                main> set north 40 a, north 50 b
+                main> set north 40 a
+                drop_north
+                postpone
+                main> place north 50 b
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aCommandMayConfirmWhatAnOverlappingOneHasPlaced() {
+        check("""
+                main> place north 40
+                main> withdraw north
+                main stalled> replace north 20
+                other> place north 20
+                stands north 20
+                """);
+    }
+
+    @Test
+    void anUnconfirmedBookIsLostWholeBesideAWithdrawnLot() {
+        check("""
+                drop_north
+                main held_commit> set DE 20x60
+                stands nothing
+                """);
+    }
+
+    @Test
+    void oneRowDoesNotListTwoEqualSteps() {
+        check("""
+                main> set DE 50x90, DE 30x70
+                main> replace DE 50x90 #2
+                main> place DE 50x90, DE 20x60
+                stands DE 50x90, DE 50x90
                 """);
     }
 }

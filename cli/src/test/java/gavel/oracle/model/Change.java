@@ -16,10 +16,7 @@ record Change(Given given, Row row) {
     Stream<Lot> outcomes(Lot lot) {
         List<Bid> fitting = lot.such(this::fits);
         boolean ambiguous = fitting.stream().filter(bid -> !given.mayMiss(bid)).count() > 1;
-        // The answer of a command that overlaps the next may confirm what that one has brought about.
-        boolean mayFail = !given.isConfirmed() || given.command().fault().overlapsNext();
-        Stream<Lot> lapsed =
-                Stream.of(lot).filter(_ -> fitting.size() != 1 && (mayFail || (withdraws() && fitting.isEmpty())));
+        Stream<Lot> lapsed = Stream.of(lot).filter(_ -> fitting.size() != 1 && (mayFail() || (withdraws() && fitting.isEmpty())));
         if (ambiguous) {
             return lapsed;
         }
@@ -51,7 +48,7 @@ record Change(Given given, Row row) {
                 .map(bid -> lot.end(other -> other.sharesLine(bid) || other.sharesReference(bid), given.unseen())
                         .plus(given.repriced(bid, row)));
         Stream<Lot> lapsed = Stream.of(lot)
-                .filter(_ -> (heirs.isEmpty() || row.line() > 0) && (withdraws() || !given.isConfirmed()));
+                .filter(_ -> (heirs.isEmpty() || row.line() > 0) && (withdraws() || mayFail()));
         // "If the bid has no reference, that also stops whatever is on its way to its line."
         Stream<Lot> cleared = Stream.of(ended)
                 .filter(bid -> withdraws()
@@ -73,6 +70,11 @@ record Change(Given given, Row row) {
                 && (row.line() == 0 || row.line() == bid.line())
                 && (!row.slotOf().isPresent()
                         || bid.slots().contains(given.slots().get(row)));
+    }
+
+    /** The answer of a command that overlaps the next may confirm what that one has brought about. */
+    private boolean mayFail() {
+        return !given.isConfirmed() || given.command().fault().overlapsNext();
     }
 
     private boolean withdraws() {

@@ -151,8 +151,10 @@ public final class Judge {
 
     private void apply(int number, Given given) {
         Step.Command command = given.command();
-        lots.replaceAll(
-                (lot, states) -> terms.takesNothingOn(lot) ? states : new Manual(given, lot).outcomes(states, number));
+        lots.replaceAll((lot, states) -> {
+            Manual manual = new Manual(given, lot);
+            return terms.takesNothingOn(lot) ? manual.untouched(states, number) : manual.outcomes(states, number);
+        });
         if (terms.isCancelled()) {
             undergo(Step.Event.CANCEL);
         }

@@ -1,5 +1,6 @@
 package gavel.oracle.model;
 
+import gavel.oracle.history.Step;
 import gavel.oracle.history.Row;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,12 @@ record Manual(Given given, String lotName) {
                     .collect(Collectors.toSet());
         }
         return lots;
+    }
+
+    /** For a lot that takes nothing. An unconfirmed book is lost on all lots or on none, and so on this one too. */
+    Set<Lot> untouched(Set<Lot> before, int step) {
+        boolean mayBeLost = given.command().verb() == Step.Verb.SET && !given.isConfirmed();
+        return mayBeLost ? Bid.union(before, before.stream().map(lot -> lot.losing(step)).collect(Collectors.toSet())) : before;
     }
 
     /** A machine that has not heard of a postponement has not accepted the new terms. */

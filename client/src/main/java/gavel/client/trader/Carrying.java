@@ -24,7 +24,7 @@ final class Carrying {
      *
      * @param obstacle no consent removes it
      */
-    record Check(Optional<String> obstacle, List<Slip> slips) {}
+    record Check(Optional<Mistake> obstacle, List<Slip> slips) {}
 
     private final Planner planner;
     private final View view;
@@ -105,11 +105,10 @@ final class Carrying {
             return new Check(Optional.empty(), List.of());
         } else if (wouldPublish(word)) {
             return new Check(
-                    Optional.of(
-                            "it was given in a confidential listing, and this one publishes its bids: place it anew if you accept that"),
+                    Optional.of(new Mistake("it was given in a confidential listing, and this one publishes its bids: place it anew if you accept that")),
                     List.of());
         } else if (word.amount.isEmpty()) {
-            return new Check(Optional.of("only the folder that sealed it can read its amount"), List.of());
+            return new Check(Optional.of(new Mistake("only the folder that sealed it can read its amount")), List.of());
         }
         Ask amount = word.amount.get();
         List<Slip> slips = new ArrayList<>();
@@ -231,14 +230,14 @@ final class Carrying {
         }
         // Validators see which bids are left out, so what is wrong with an amount stops the whole request.
         Optional<String> why = check.obstacle()
-                .filter(_ -> last.amount.isEmpty())
+                .filter(_ -> last.amount.isEmpty()).map(Mistake::message)
                 .or(() -> slips.stream()
                         .filter(slip -> slip.kind() != Slip.Kind.RANGE && !planner.consent.covers(slip))
                         .map(Slip::message)
                         .findFirst());
         boolean unwanted = leftOut.contains(line) && !view.counts(last) && !last.isWithdrawal();
         if (why.isEmpty() && !unwanted) {
-            check.obstacle().ifPresent(problem -> planner.mistake(Optional.empty(), where.apply(problem)));
+            check.obstacle().ifPresent(problem -> planner.mistake(Optional.empty(), problem.in(where)));
             finish(line, last);
         }
         // A withdrawal is copied too, against a copy of its bid from a machine that missed it. That is no news.

@@ -121,11 +121,11 @@ final class Changing {
             Money kept = new Carrying(planner).deposit(old);
             Money deposit = row.deposit().orElse(kept);
             Ask ask = new Ask(row.amount(), row.quantity());
-            Optional<String> problem = planner.setting
+            Optional<Mistake> problem = planner.setting
                     .terms()
                     .misfit(lot, row.quantity())
                     .or(() -> planner.needless(row.deposit()))
-                    .or(() -> planner.uncovered(lot, ask, deposit));
+                    .map(Mistake::new).or(() -> planner.uncovered(lot, ask, deposit));
             if (problem.isPresent()) {
                 return mistake(name, problem.get());
             }
@@ -292,9 +292,9 @@ final class Changing {
         if (mayStand || (bid.mark != Entries.NO_MARK && view.hasMarks())) {
             planner.say(spare, Optional.empty(), Money.ZERO, bid.mark, reference(name, bid), Reach.ITS_REFERENCE, 0);
         }
-        Step step = Planner.step(
-                mayStand ? Action.WITHDRAW : Action.PASS_OVER,
-                mayStand ? spare : line,
+        // With no reference, the trader may think of the new bid as the old one.
+        boolean isAllThatWasAsked = mayStand || (view.hasMarks() && bid.isNamed() && !isRenamed(found, line));
+        Step step = Planner.step(isAllThatWasAsked ? Action.WITHDRAW : Action.PASS_OVER, isAllThatWasAsked ? spare : line,
                 name.reference(),
                 Optional.empty(),
                 Money.ZERO,
@@ -351,7 +351,11 @@ final class Changing {
     }
 
     private <T> Optional<T> mistake(BidName name, String problem) {
-        planner.mistake(name.row(), name.mistake(problem));
+        return mistake(name, new Mistake(problem));
+    }
+
+    private <T> Optional<T> mistake(BidName name, Mistake problem) {
+        planner.mistake(name.row(), problem.in(name::mistake));
         return Optional.empty();
     }
 }

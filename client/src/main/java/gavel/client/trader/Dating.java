@@ -66,7 +66,7 @@ final class Dating {
         Map<String, Long> lastTurns =
                 words.stream().collect(Collectors.toMap(word -> word.id.lot(), view::turn, Math::max));
         List<Draft> drafts = new ArrayList<>();
-        view.untimed().sorted(Comparator.comparingLong(view::turn)).forEachOrdered(word -> {
+        VoidChange.withUntimed(view).sorted(Comparator.comparingLong(view::turn)).forEachOrdered(word -> {
             boolean isItsTurn = view.turn(word) <= lastTurns.getOrDefault(word.id.lot(), 0L);
             if (timing.read() && isItsTurn && drafts.addAll(next(word).orElse(List.of()))) {
                 lastTurns.put(word.id.lot(), view.turn(word));
@@ -78,7 +78,7 @@ final class Dating {
     private Optional<List<Draft>> next(Word word) {
         return Instruction.isOpen(view, word)
                 ? when(word).map(it -> follow(word, it))
-                : VoidChange.of(view, word).flatMap(change -> when(word).map(change::withdrawals));
+                : VoidChange.of(view, word).map(change -> change.followers(Optional.of(word).filter(Word::isUntimed).flatMap(this::when)));
     }
 
     /** If the word's machine could not tell the time, no read tells more than the first, unless the word's command still waits. */
@@ -99,33 +99,39 @@ final class Dating {
         long earliest = date(when.earliestNs());
         Instruction instruction = new Instruction(view, word);
         Resolution resolution = instruction.resolve(earliest);
-        Revision next = Planner.above(word, LEAST);
+        
         List<Draft> drafts = new ArrayList<>();
         if (resolution.targets().contains(word)
                 && instruction.placed().filter(first -> doubles(word, first)).isPresent()) {
-            drafts.add(new Draft(
-                    word.id,
-                    next,
-                    word.sealedMark,
-                    Optional.empty(),
-                    Money.ZERO,
-                    word.reference,
-                    word.origin().dated(),
-                    Scope.LINE,
-                    Optional.of(word)));
+            drafts.add(takingBack(word));
             resolution = instruction.resolveAsDouble(earliest);
+        } else if (resolution.fate() != Fate.APPLIES && instruction.placed().isPresent() && givesWayInVain(word)) {
+            drafts.add(takingBack(word));
         } else if (resolution.fate() != Fate.APPLIES
                 && when.grade() != Hindsight.Grade.ROUGH
                 && applies(instruction, word, date(when.latestNs()))
                 && view.line(word.id).all().stream().noneMatch(other -> isJustAbove(other, word))) {
             // No read will tell which came first. This overrides nothing more, and keeps that doubt for lists to show.
             Origin refuted = word.origin().undated(Unread.REFUTED, unread.reach());
-            drafts.add(draft(word, word, next, word.deposit, refuted, word.scope()));
+            drafts.add(draft(word, word, Planner.above(word, LEAST), word.deposit, refuted, word.scope()));
         }
         for (Word target : resolution.targets()) {
             seal(word, instruction, target, resolution, when).ifPresent(drafts::add);
         }
         return drafts;
+    }
+
+    private static Draft takingBack(Word bid) {
+        return new Draft(bid.id, Planner.above(bid, LEAST), bid.sealedMark, Optional.empty(), Money.ZERO, bid.reference, bid.origin().dated(), Scope.LINE, Optional.of(bid));
+    }
+
+    /** Whether all that it gives way to is in a cancelled listing, so that the tally would let it stand. */
+    private boolean givesWayInVain(Word bid) {
+        LineView line = view.line(bid.id);
+        return view.counts(bid)
+                && line.all().contains(bid)
+                && line.top().filter(top -> !top.saysTheSame(bid)).isPresent()
+                && line.above(bid).noneMatch(view::counts);
     }
 
     private boolean isJustAbove(Word other, Word word) {

@@ -49,8 +49,12 @@ final class EndCheck {
         return line.firm()
                 .filter(firm -> !firm.exceedsItsDeposit()
                         && own.map(it -> line.downTo(it).contains(firm)).orElse(true)
-                        && line.downTo(firm).stream().allMatch(word -> word.hasFailed() || says(word, step, own)))
-                .isPresent();
+                        && line.downTo(firm).stream().allMatch(word -> word.hasFailed() || (says(word, step, own) && hasItsReference(word, own)))).isPresent();
+    }
+
+    /** Another machine's bid may ask the same, and is still not the one that the trader knows by this reference. */
+    boolean hasItsReference(Word word, Optional<Word> own) {
+        return word.isWithdrawal() || own.filter(Word::isNamed).stream().allMatch(bid -> view.isOneBid(bid, word));
     }
 
     /** A bid on another line that a withdrawal's name still finds. */

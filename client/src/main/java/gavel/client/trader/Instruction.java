@@ -167,18 +167,24 @@ final class Instruction {
         List<Word> unseen = unseen(date);
         Word first = run.getLast();
         long placedAt = first.hasOriginOf(word) ? date : estimate(first).orElse(0L);
-        boolean standsElsewhere = view.hasMarks()
-                && lines().filter(other -> !other.id().equals(word.id))
+        boolean standsElsewhere = view.hasMarks() && lines().filter(other -> !other.id().equals(word.id))
                         .flatMap(other -> before(other, date).limit(1))
                         .anyMatch(bid -> !bid.isWithdrawal() && bid.mark == word.mark);
-        return line.top().equals(Optional.of(word))
-                || (!standsElsewhere
+        return line.top().equals(Optional.of(word)) || endsAnotherBid(date) ||  (!standsElsewhere
                         && unseen.stream()
                                 .limit(1)
                                 .allMatch(last -> last.isWithdrawal() && last.precedence.revision() < placedAt)
                         && unseen.stream()
                                 .filter(other -> !other.sweeps())
                                 .noneMatch(other -> other.mark == word.mark || other.hasWordsOf(first)));
+    }
+
+    /** A numbered row ends the bid that it saw on its line as soon as it arrives. If it then gave way, the line would have neither. */
+    private boolean endsAnotherBid(long date) {
+        return beneath(date)
+                .dropWhile(other -> other.endsOnlyItsBid() && other.mark == word.mark)
+                .limit(1)
+                .anyMatch(bid -> !bid.isWithdrawal() && bid.mark != word.mark && view.counts(bid) && hadSeen(bid));
     }
 
     /** Whether the other bid has had the words that this one was placed with. */

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.function.Predicate;
 import gavel.protocol.bid.Line;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A lot's bids on the lines that a request does not name. They stay, so a numbered row that means one of them would double it. */
+/** A lot's bids on the lines that a request does not name, or passes over. They stay, so a numbered row that means one of them would double it. */
 final class OtherLines {
     private static final String REMEDY = "To move it, set the whole book, or withdraw it first";
 
@@ -24,9 +25,10 @@ final class OtherLines {
     /** The steps that Gavel gave lines with no number, if the request numbers a whole curve. */
     private final List<Word> unnumbered = new ArrayList<>();
 
-    OtherLines(View view, String lot, List<Wish> rows) {
+    /** @param isPassedOver whether a numbered row leaves another bid on its line */
+    OtherLines(View view, String lot, List<Wish> rows, Predicate<Wish> isPassedOver) {
         this.view = view;
-        Set<String> named = rows.stream().map(Wish::line).collect(Collectors.toSet());
+        Set<String> named = rows.stream().filter(row -> row.line().isEmpty() || !isPassedOver.test(row)).map(Wish::line).collect(Collectors.toSet());
         for (LineView other : view.on(lot)) {
             Line line = other.id().line();
             if (other.isWanted() && !named.contains(line.toString())) {

@@ -174,7 +174,7 @@ final class OwnAuction {
 
     /** Those too for which a read is not sure to do anything. */
     List<Word> untimed() {
-        return look(view -> view.untimed().toList());
+        return look(view -> VoidChange.withUntimed(view).toList());
     }
 
     /**

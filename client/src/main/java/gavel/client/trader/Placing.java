@@ -77,6 +77,11 @@ final class Placing {
 
         private final Map<Long, Word> wantedByMark = new HashMap<>();
         private final Set<Said> takenBack = new HashSet<>();
+        
+        /** Why each of these rows is left out, unless another places the bid that has replaced it. */
+        private final Map<Integer, String> behindWaiting = new HashMap<>();
+
+        private final Set<LineId> repeated = new HashSet<>();
         private boolean unreadableTakenBack;
         private boolean namesLineOne;
 
@@ -148,7 +153,7 @@ final class Placing {
             namesLineOne = rows.stream().anyMatch(row -> wishes.get(row).line().equals(Line.FIRST.toString()));
             List<Integer> left = new ArrayList<>();
             OtherLines others =
-                    new OtherLines(view, lot, rows.stream().map(wishes::get).toList());
+                    new OtherLines(view, lot, rows.stream().map(wishes::get).toList(), this::isPassedOver);
             for (int row : rows) {
                 rowsWith.merge(twins(wishes.get(row)), 1, Integer::sum);
                 String line = wishes.get(row).line();
@@ -163,9 +168,15 @@ final class Placing {
             left.removeIf(row -> wishes.get(row).deposit().isPresent()
                     && repeats(row, wishes.get(row).deposit(), numbered));
             left.removeIf(row -> repeats(row, Optional.empty(), numbered));
+            behindWaiting.forEach((row, why) -> steps.computeIfPresent(row, (_, step) -> repeated.contains(Verdicts.line(step)) ? step : step.leftOut(Optional.of(why))));
             if (!left.isEmpty()) {
                 placeFresh(left);
             }
+        }
+
+        private boolean isPassedOver(Wish numbered) {
+            LineView line = line(Line.parse(numbered.line()));
+            return hasHad(line, numbered) ? !says(line.top().orElseThrow(), numbered) : wasTakenBack(numbered);
         }
 
         private void onItsLine(int row, LineView line, OtherLines others) {
@@ -221,6 +232,9 @@ final class Placing {
             UnaryOperator<String> where = problem -> wish.mistake("amount", problem);
             Word top = line.top().orElseThrow();
             boolean stands = says(top, wish);
+            if (stands) {
+                repeated.add(line.id());
+            }
             Carrying.Check check = carrying.check(top, where);
             boolean newDeposit = wish.deposit().isPresent()
                     && line.all().stream().noneMatch(word -> wish.deposit().equals(Optional.of(word.deposit)));
@@ -234,14 +248,14 @@ final class Placing {
                 return;
             } else if (!stands
                     && line.isWanted()
-                    && !view.counts(top)
-                    && line.possibleBid().isEmpty()) {
+                    && !view.counts(top) && line.possibleBid().isEmpty() ) {
                 // A file places no amount that it does not have.
                 String why = "it was replaced by a bid%s, which waits to be placed again or replaced"
                         .formatted(top.amount.map(amount -> " of " + amount).orElse(""));
                 Step step = Planner.step(
                         Action.PASS_OVER, line, wish.reference(), Optional.of(wish.ask()), top.deposit, List.of());
-                steps.put(row, step.leftOut(Optional.of(why)));
+                steps.put(row, step);
+                behindWaiting.put(row, why);
                 return;
             } else if (!stands
                     && wishes.size() == 1
@@ -261,10 +275,7 @@ final class Placing {
             } else if (check.obstacle().isPresent()) {
                 planner.mistake(
                         wish.row(),
-                        wish.mistake(
-                                "amount",
-                                (stands ? "" : "this bid has been replaced, and ")
-                                        + check.obstacle().get()));
+                        check.obstacle().get().in(why -> where.apply((stands ? "" : "this bid has been replaced, and ") + why)));
             } else if (stands && top.isUntimed() && !Dating.isDue(view, top)) {
                 planner.say(
                         line,

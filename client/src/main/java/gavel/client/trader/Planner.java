@@ -78,7 +78,7 @@ final class Planner {
     final Consent consent;
 
     private final List<Step> steps = new ArrayList<>();
-    private final Map<Long, List<String>> mistakesByRow = new TreeMap<>();
+    private final Map<Long, List<Mistake>> mistakesByRow = new TreeMap<>();
     private final Map<LineId, Draft> drafts = new LinkedHashMap<>();
     private final Map<LineId, Word> resends = new LinkedHashMap<>();
     private final Set<LineId> said = new HashSet<>();
@@ -94,8 +94,7 @@ final class Planner {
     private final boolean together;
     private boolean spends;
 
-    /** How often an amount has been found above its deposit or the funds. */
-    private int overBounds;
+    
 
     private Optional<Money> exposure = Optional.empty();
 
@@ -147,6 +146,10 @@ final class Planner {
     }
 
     void mistake(Optional<Long> row, String mistake) {
+        mistake(row, new Mistake(mistake));
+    }
+
+    void mistake(Optional<Long> row, Mistake mistake) {
         mistakesByRow
                 .computeIfAbsent(row.orElse(Long.MAX_VALUE), _ -> new ArrayList<>())
                 .add(mistake);
@@ -396,10 +399,8 @@ final class Planner {
     /** The deposit that a row is sealed with. It is empty, and the plan has a mistake, if there is none that covers it. */
     Optional<Money> depositFor(Wish wish) {
         Optional<Money> deposit = wish.deposit().or(() -> standardDeposit(setting.terms(), wish.lot()));
-        Optional<String> problem = deposit.isEmpty()
-                ? Optional.of(wish.mistake(
-                        "deposit", "give a deposit, since neither the lot nor the account has a standard one"))
-                : uncovered(wish.lot(), wish.ask(), deposit.get()).map(why -> wish.mistake("amount", why));
+        Optional<Mistake> problem = deposit.isEmpty() ? Optional.of(new Mistake(wish.mistake("deposit", "give a deposit, since neither the lot nor the account has a standard one")))
+                : uncovered(wish.lot(), wish.ask(), deposit.get()).map(it -> it.in(why -> wish.mistake("amount", why)));
         problem.ifPresent(why -> mistake(wish.row(), why));
         return deposit.filter(_ -> problem.isEmpty());
     }
@@ -421,16 +422,15 @@ final class Planner {
                 .map(_ -> view.auction().name() + " has a credit limit, so its bids carry no deposit");
     }
 
-    Optional<String> uncovered(String lot, Ask ask, Money deposit) {
+    Optional<Mistake> uncovered(String lot, Ask ask, Money deposit) {
         long cents = setting.terms().coverCents(lot, ask);
         if (setting.terms().hasLimit() || cents <= deposit.cents()) {
             return Optional.empty();
         }
-        overBounds++;
         String cost = ask.quantity().isEmpty()
                 ? ""
                 : " could cost %s, which".formatted(Money.inRange(cents) ? new Money(cents) : "more than " + Money.MAX);
-        return Optional.of("%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit));
+        return Optional.of(new Mistake(Mistake.Kind.OVER_A_BOUND, "%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit)));
     }
 
     /** @param where puts the row in front of a problem */
@@ -504,10 +504,7 @@ final class Planner {
                 : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
         Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
-        funds.lack(rise, hasLimit).filter(_ -> needsFunds).ifPresent(lack -> {
-            mistake(Optional.empty(), lack);
-            overBounds += hasLimit ? 1 : 0;
-        });
+        funds.lack(rise, hasLimit).filter(_ -> needsFunds).map(lack -> new Mistake(hasLimit ? Mistake.Kind.OVER_A_BOUND : Mistake.Kind.OTHER, lack)).ifPresent(lack -> mistake(Optional.empty(), lack));
         setting.unreadExposure()
                 .filter(_ -> spends && needsFunds)
                 .map(why -> slip(Slip.Kind.UNREAD, "exposure", why))
@@ -530,12 +527,9 @@ final class Planner {
                 .distinct()
                 .toList();
         resends.keySet().removeAll(drafts.keySet());
-        List<String> mistakes =
-                mistakesByRow.values().stream().flatMap(List::stream).toList();
+        List<Mistake> mistakes = mistakesByRow.values().stream().flatMap(List::stream).toList();
         return new Planned(
-                steps,
-                mistakes,
-                unallowed,
+                steps, mistakes.stream().map(Mistake::message).toList(), unallowed,
                 List.copyOf(drafts.values()),
                 List.copyOf(resends.values()),
                 said,
@@ -544,6 +538,6 @@ final class Planner {
                 setting.timing().isDated(),
                 spends,
                 exposure,
-                mistakes.size() <= overBounds && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
+                mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OVER_A_BOUND) && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
     }
 }

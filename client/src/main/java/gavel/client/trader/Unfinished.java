@@ -24,7 +24,7 @@ record Unfinished(View view) {
         Stream<String> ambiguous = Stream.concat(undated(), dated)
                 .filter(word -> view.isOpen() && fate(word) == Instruction.Fate.AMBIGUOUS)
                 .map(word -> told(word, AMBIGUOUS));
-        Stream<String> inVain = view.untimed()
+        Stream<String> inVain = VoidChange.withUntimed(view)
                 .flatMap(word ->
                         VoidChange.of(view, word).flatMap(VoidChange::whyInVain).map(why -> told(word, why)).stream());
         return Stream.concat(ambiguous, inVain).distinct();
@@ -54,7 +54,7 @@ record Unfinished(View view) {
             case LAPSED ->
                 Optional.of(
                         word.reaches(Reach.NOTHING)
-                                ? "another machine had used its line or its reference"
+                                ? "a book or another machine had used its line or its reference"
                                 : "another machine had ended that bid or put a new one in its place");
             case APPLIES ->
                 Optional.of("it has not been put after another machine's instruction: give it again")

@@ -185,7 +185,7 @@ final class Verdicts {
         boolean another = step.action() == Action.PLACE
                 || step.action() == Action.REPEAT
                 || unseen.stream().anyMatch(old -> old.isWithdrawal() || old.mark != word.mark);
-        Word last = unseen.getFirst();
+        Word last = unseen.getFirst().source();
         return Optional.of(
                         last.isWithdrawal()
                                 ? "withdrawal"
@@ -309,7 +309,7 @@ final class Verdicts {
         List<Word> since = view.isAside(word) ? List.of(word) : line.downTo(word);
         if (view.isVoid(word)) {
             boolean mayCount =
-                    VoidChange.of(view, word).filter(VoidChange::mayYetWithdraw).isPresent();
+                    VoidChange.of(view, word).filter(VoidChange::mayYetCount).isPresent();
             return new Judged(mayCount ? Verdict.UNCONFIRMED : Verdict.REFUSED, view.whyVoid(word));
         } else if (!view.counts(word)) {
             boolean isChange = word.isWithdrawal() || line.hasUnsharedChange();
@@ -322,15 +322,13 @@ final class Verdicts {
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()
-                || since.stream().anyMatch(later -> !later.hasFailed() && !later.saysTheSame(word))) {
+                || since.stream().anyMatch(later -> !later.hasFailed() && !(later.saysTheSame(word) && check.hasItsReference(later, Optional.of(word))))) {
             return isUndated(word) && (doubt.isPresent() || Dating.isDue(view, word))
                     ? new Judged(
                             Verdict.UNCONFIRMED,
                             (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
                     : new Judged(
-                            Verdict.OVERRIDDEN,
-                            word.isUntimed()
-                                            && line.top()
+                            Verdict.OVERRIDDEN, (word.isUntimed() || doubled.contains(word.id)) && line.top()
                                                     .filter(top -> view.turn(top) > view.turn(word))
                                                     .isEmpty()
                                     ? UNSEEN

@@ -522,6 +522,8 @@ final class View {
                     .flatMap(listing -> Stream.concat(listing.lines().words(name), listing.lines().books().stream()))
                     .filter(word -> age(word) == 0 || isVoid(word) || !word.wasRefusedForItself())
                     .forEach(word -> (isVoid(word) ? voided : live).add(word));
+            // A book with a row here was set while the lot took bids, so it withdrew the others before they were void.
+            voided.words(name).filter(Word::isInABook).map(Word::witness).distinct().filter(book -> !isVoid(book)).toList().forEach(voided::add);
             return new Lot(lines(name, live), lines(name, voided));
         });
     }

@@ -225,4 +225,26 @@ class DatingTest {
         assertThat(main.alerts).isEmpty();
         assertThat(auction.standing()).containsExactly("north 50");
     }
+
+    /** 4.0.0 stored every withdrawal of a lot with a date. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDatedWithdrawalUnderARevokedKeyEndsOnlyAnEarlierBid(boolean isEarlier) {
+        other.bids();
+        Runnable placeAnew = () -> {
+            auction.revokeKey();
+            main.keys.add(auction.key);
+            other.keys.add(auction.key);
+            main.send(place("north", 100));
+        };
+        if (isEarlier) {
+            placeAnew.run();
+        }
+        other.send(Way.ONLY_TIME, withdraw("north"));
+        if (!isEarlier) {
+            placeAnew.run();
+        }
+        other.resend();
+        assertThat(auction.standing()).isEqualTo(isEarlier ? List.of() : List.of("north 100"));
+    }
 }

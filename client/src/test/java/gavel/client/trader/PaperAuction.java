@@ -62,6 +62,8 @@ final class PaperAuction {
         HELD,
         /** The first read comes too late, and all else goes well. */
         UNREAD,
+        /** The validators give their time, and then nothing is read or sent. */
+        ONLY_TIME,
         /** They are taken, and no read succeeds. */
         NEVER_READ,
         /** Nothing is read, and nothing is sent. */
@@ -333,7 +335,7 @@ final class PaperAuction {
                                     heldUp,
                                     _ -> presence),
                             moment(timeNs),
-                            reads ? List.of(clocks(timeNs)) : List.of(),
+                            reads || way == Way.ONLY_TIME ? List.of(clocks(timeNs)) : List.of(),
                             readTimes::stream,
                             reads,
                             this::slewNs),
@@ -361,7 +363,8 @@ final class PaperAuction {
             List<Word> words = sealed.stream().map(present::add).toList();
             List<Word> all =
                     Stream.concat(words.stream(), planned.resends().stream()).toList();
-            for (int round = 0; round < 2 && way != Way.OUTAGE; round++) {
+            boolean sends = way != Way.OUTAGE && way != Way.ONLY_TIME;
+            for (int round = 0; round < 2 && sends; round++) {
                 View now = new View(
                         setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
                 all.stream()
@@ -376,7 +379,7 @@ final class PaperAuction {
             }
             View after = new View(
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
-            Optional<String> doubt = Optional.of("no quorum").filter(_ -> way == Way.OUTAGE || way == Way.NEVER_READ);
+            Optional<String> doubt = Optional.of("no quorum").filter(_ -> !sends || way == Way.NEVER_READ);
             Verdicts verdicts = new Verdicts(asked, planned, words, after, doubt, Optional.empty());
             alerts = verdicts.alerts();
             return verdicts.rows();
@@ -430,7 +433,7 @@ final class PaperAuction {
                             this::slewNs),
                     BigInteger.valueOf(funds.cents())
                             .subtract(view.present().holdings().cents()));
-            List<Draft> drafts = dating.next(view.untimed().toList());
+            List<Draft> drafts = dating.next(VoidChange.withUntimed(view).toList());
             for (Draft draft : drafts) {
                 Words listing = draft.listing();
                 facts(listing.auction())
