@@ -115,7 +115,11 @@ class PlannerTest {
         main.send(place(wish("south", 100, "a")));
         main.send(withdraw("a"));
         main.send(place(wish("south", 200, "b")));
-        assertThat(verdicts(main.send(withdraw("a")))).containsExactly(Verdict.PASSED_OVER);
+        assertThat(main.send(withdraw("a"))).singleElement().satisfies(row -> {
+            assertThat(row.verdict()).isEqualTo(Verdict.DONE);
+            assertThat(row.bid().orElseThrow().reference()).isEqualTo("a");
+            assertThat(row.bid().orElseThrow().state()).isEqualTo(OwnBid.State.WITHDRAWN);
+        });
         assertThat(mistakes(replace("a", 50))).singleElement().asString().contains("was withdrawn");
         assertThat(auction.standing()).containsExactly("south 200");
     }
