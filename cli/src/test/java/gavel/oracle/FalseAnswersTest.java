@@ -1,11 +1,11 @@
 package gavel.oracle;
 
-import gavel.oracle.history.Shown;
-import gavel.oracle.history.Answer;
 import static gavel.oracle.Transcript.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.oracle.history.Answer;
 import gavel.oracle.history.Answer.Verdict;
+import gavel.oracle.history.Shown;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,7 +131,8 @@ class FalseAnswersTest {
         assertThat(Oracle.play(Transcript.steps("""
                 other> place north 20
                 main late_read> place north 20 a
-                """)).getLast().answer().verdict()).isEqualTo(Answer.Verdict.FAILED);
+                """)).getLast().answer().verdict())
+                .isEqualTo(Answer.Verdict.FAILED);
     }
 
     @Test
@@ -143,7 +144,9 @@ class FalseAnswersTest {
                 main java outage> withdraw DE p
                 main java> resend
                 main> list
-                """)).getLast().answer().bids()).extracting(Shown::state).containsOnly(Shown.State.ENDED);
+                """)).getLast().answer().bids())
+                .extracting(Shown::state)
+                .containsOnly(Shown.State.ENDED);
     }
 
     @Test

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-
 /** A machine changes a bid without knowing that it is void, and that another has placed it anew. */
 class VoidedChangesTest {
     @ParameterizedTest
@@ -76,7 +75,6 @@ class VoidedChangesTest {
     }
 
     @Test
-    
     void aNewAmountAfterAWithdrawalIsNotLost() {
         check("""
                 other> place north 30 a
@@ -90,7 +88,6 @@ class VoidedChangesTest {
     }
 
     @Test
-    
     void aBookThatSleptEndsNoLaterChange() {
         check("""
                 main java> place north 20

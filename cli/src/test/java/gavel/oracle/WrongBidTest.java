@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-
 /** An instruction reaches the bid that the trader named and no other, and doubles none. */
 class WrongBidTest {
     @Test
@@ -94,7 +93,6 @@ class WrongBidTest {
     }
 
     @Test
-    
     void aWithdrawalIsStillConfirmedOnceAnotherBidHasItsLine() {
         List<Played> played = Oracle.play(Transcript.steps("""
                 main> place north 30 b
@@ -580,7 +578,6 @@ class WrongBidTest {
     }
 
     @Test
-    
     void norABidOnALineWhoseRowIsPassedOver() {
         check("""
                 main> place DE 40x80
@@ -590,7 +587,6 @@ class WrongBidTest {
     }
 
     @Test
-    
     void aRowThatGivesWayLeavesItsLineAsItWas() {
         check("""
                 other> place north 50

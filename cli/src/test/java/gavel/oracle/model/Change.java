@@ -16,7 +16,8 @@ record Change(Given given, Row row) {
     Stream<Lot> outcomes(Lot lot) {
         List<Bid> fitting = lot.such(this::fits);
         boolean ambiguous = fitting.stream().filter(bid -> !given.mayMiss(bid)).count() > 1;
-        Stream<Lot> lapsed = Stream.of(lot).filter(_ -> fitting.size() != 1 && (mayFail() || (withdraws() && fitting.isEmpty())));
+        Stream<Lot> lapsed =
+                Stream.of(lot).filter(_ -> fitting.size() != 1 && (mayFail() || (withdraws() && fitting.isEmpty())));
         if (ambiguous) {
             return lapsed;
         }
@@ -47,8 +48,8 @@ record Change(Given given, Row row) {
                 .filter(bid -> !withdraws() && bid.is(Bid.Trait.UNSEEN))
                 .map(bid -> lot.end(other -> other.sharesLine(bid) || other.sharesReference(bid), given.unseen())
                         .plus(given.repriced(bid, row)));
-        Stream<Lot> lapsed = Stream.of(lot)
-                .filter(_ -> (heirs.isEmpty() || row.line() > 0) && (withdraws() || mayFail()));
+        Stream<Lot> lapsed =
+                Stream.of(lot).filter(_ -> (heirs.isEmpty() || row.line() > 0) && (withdraws() || mayFail()));
         // "If the bid has no reference, that also stops whatever is on its way to its line."
         Stream<Lot> cleared = Stream.of(ended)
                 .filter(bid -> withdraws()

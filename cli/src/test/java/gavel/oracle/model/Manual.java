@@ -1,7 +1,7 @@
 package gavel.oracle.model;
 
-import gavel.oracle.history.Step;
 import gavel.oracle.history.Row;
+import gavel.oracle.history.Step;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -46,7 +46,9 @@ record Manual(Given given, String lotName) {
     /** For a lot that takes nothing. An unconfirmed book is lost on all lots or on none, and so on this one too. */
     Set<Lot> untouched(Set<Lot> before, int step) {
         boolean mayBeLost = given.command().verb() == Step.Verb.SET && !given.isConfirmed();
-        return mayBeLost ? Bid.union(before, before.stream().map(lot -> lot.losing(step)).collect(Collectors.toSet())) : before;
+        return mayBeLost
+                ? Bid.union(before, before.stream().map(lot -> lot.losing(step)).collect(Collectors.toSet()))
+                : before;
     }
 
     /** A machine that has not heard of a postponement has not accepted the new terms. */

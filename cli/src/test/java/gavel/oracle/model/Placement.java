@@ -25,13 +25,18 @@ record Placement(Given given, Row row) {
                                 && bid.reference().equals(row.reference())
                                 && !isOnItsLine(bid))
                         .isEmpty()
-                && lot.such(bid -> needsConsent(lot, bid) || mayBeDoubled(bid) || isUnlistedTwin(lot, bid)).isEmpty();
+                && lot.such(bid -> needsConsent(lot, bid) || mayBeDoubled(bid) || isUnlistedTwin(lot, bid))
+                        .isEmpty();
     }
 
     /** "A file that lists both": one row does not list two bids that have the same words. */
     private boolean isUnlistedTwin(Lot lot, Bid bid) {
-        List<Row> rows = given.command().on(row.lot()).stream().filter(bid::hasWordsOf).toList();
-        return given.command().verb() == Step.Verb.PLACE && row.line() == 0 && !rows.isEmpty() && lot.such(twin -> twin.hasWordsOf(rows.getFirst())).size() > rows.size();
+        List<Row> rows =
+                given.command().on(row.lot()).stream().filter(bid::hasWordsOf).toList();
+        return given.command().verb() == Step.Verb.PLACE
+                && row.line() == 0
+                && !rows.isEmpty()
+                && lot.such(twin -> twin.hasWordsOf(rows.getFirst())).size() > rows.size();
     }
 
     Stream<Lot> outcomes(Lot lot) {

@@ -105,7 +105,9 @@ final class Carrying {
             return new Check(Optional.empty(), List.of());
         } else if (wouldPublish(word)) {
             return new Check(
-                    Optional.of(new Mistake("it was given in a confidential listing, and this one publishes its bids: place it anew if you accept that")),
+                    Optional.of(
+                            new Mistake(
+                                    "it was given in a confidential listing, and this one publishes its bids: place it anew if you accept that")),
                     List.of());
         } else if (word.amount.isEmpty()) {
             return new Check(Optional.of(new Mistake("only the folder that sealed it can read its amount")), List.of());
@@ -230,7 +232,8 @@ final class Carrying {
         }
         // Validators see which bids are left out, so what is wrong with an amount stops the whole request.
         Optional<String> why = check.obstacle()
-                .filter(_ -> last.amount.isEmpty()).map(Mistake::message)
+                .filter(_ -> last.amount.isEmpty())
+                .map(Mistake::message)
                 .or(() -> slips.stream()
                         .filter(slip -> slip.kind() != Slip.Kind.RANGE && !planner.consent.covers(slip))
                         .map(Slip::message)

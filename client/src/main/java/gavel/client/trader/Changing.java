@@ -125,7 +125,8 @@ final class Changing {
                     .terms()
                     .misfit(lot, row.quantity())
                     .or(() -> planner.needless(row.deposit()))
-                    .map(Mistake::new).or(() -> planner.uncovered(lot, ask, deposit));
+                    .map(Mistake::new)
+                    .or(() -> planner.uncovered(lot, ask, deposit));
             if (problem.isPresent()) {
                 return mistake(name, problem.get());
             }
@@ -294,7 +295,9 @@ final class Changing {
         }
         // With no reference, the trader may think of the new bid as the old one.
         boolean isAllThatWasAsked = mayStand || (view.hasMarks() && bid.isNamed() && !isRenamed(found, line));
-        Step step = Planner.step(isAllThatWasAsked ? Action.WITHDRAW : Action.PASS_OVER, isAllThatWasAsked ? spare : line,
+        Step step = Planner.step(
+                isAllThatWasAsked ? Action.WITHDRAW : Action.PASS_OVER,
+                isAllThatWasAsked ? spare : line,
                 name.reference(),
                 Optional.empty(),
                 Money.ZERO,

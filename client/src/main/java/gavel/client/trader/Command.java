@@ -234,7 +234,9 @@ final class Command {
         Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
                 ? Survey.await(answer, preview ? LONGER : brief(auction))
                 : Survey.await(answer);
-        if (!preview && !answer.isDone() && caller.given().uncounted(Moment.now()).compareTo(Timing.LEEWAY) > 0) {
+        if (!preview
+                && !answer.isDone()
+                && caller.given().uncounted(Moment.now()).compareTo(Timing.LEEWAY) > 0) {
             // Only the read can show what was said while the machine slept, and the request's date would override that.
             reading = awaitUnlessInOutage(new Read(auction, answer, reading));
         } else if (!preview && !answer.isDone()) {

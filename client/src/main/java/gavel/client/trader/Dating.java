@@ -66,19 +66,23 @@ final class Dating {
         Map<String, Long> lastTurns =
                 words.stream().collect(Collectors.toMap(word -> word.id.lot(), view::turn, Math::max));
         List<Draft> drafts = new ArrayList<>();
-        VoidChange.withUntimed(view).sorted(Comparator.comparingLong(view::turn)).forEachOrdered(word -> {
-            boolean isItsTurn = view.turn(word) <= lastTurns.getOrDefault(word.id.lot(), 0L);
-            if (timing.read() && isItsTurn && drafts.addAll(next(word).orElse(List.of()))) {
-                lastTurns.put(word.id.lot(), view.turn(word));
-            }
-        });
+        VoidChange.withUntimed(view)
+                .sorted(Comparator.comparingLong(view::turn))
+                .forEachOrdered(word -> {
+                    boolean isItsTurn = view.turn(word) <= lastTurns.getOrDefault(word.id.lot(), 0L);
+                    if (timing.read() && isItsTurn && drafts.addAll(next(word).orElse(List.of()))) {
+                        lastTurns.put(word.id.lot(), view.turn(word));
+                    }
+                });
         return drafts;
     }
 
     private Optional<List<Draft>> next(Word word) {
         return Instruction.isOpen(view, word)
                 ? when(word).map(it -> follow(word, it))
-                : VoidChange.of(view, word).map(change -> change.followers(Optional.of(word).filter(Word::isUntimed).flatMap(this::when)));
+                : VoidChange.of(view, word)
+                        .map(change -> change.followers(
+                                Optional.of(word).filter(Word::isUntimed).flatMap(this::when)));
     }
 
     /** If the word's machine could not tell the time, no read tells more than the first, unless the word's command still waits. */
@@ -99,7 +103,7 @@ final class Dating {
         long earliest = date(when.earliestNs());
         Instruction instruction = new Instruction(view, word);
         Resolution resolution = instruction.resolve(earliest);
-        
+
         List<Draft> drafts = new ArrayList<>();
         if (resolution.targets().contains(word)
                 && instruction.placed().filter(first -> doubles(word, first)).isPresent()) {
@@ -122,7 +126,16 @@ final class Dating {
     }
 
     private static Draft takingBack(Word bid) {
-        return new Draft(bid.id, Planner.above(bid, LEAST), bid.sealedMark, Optional.empty(), Money.ZERO, bid.reference, bid.origin().dated(), Scope.LINE, Optional.of(bid));
+        return new Draft(
+                bid.id,
+                Planner.above(bid, LEAST),
+                bid.sealedMark,
+                Optional.empty(),
+                Money.ZERO,
+                bid.reference,
+                bid.origin().dated(),
+                Scope.LINE,
+                Optional.of(bid));
     }
 
     /** Whether all that it gives way to is in a cancelled listing, so that the tally would let it stand. */

@@ -49,7 +49,10 @@ final class EndCheck {
         return line.firm()
                 .filter(firm -> !firm.exceedsItsDeposit()
                         && own.map(it -> line.downTo(it).contains(firm)).orElse(true)
-                        && line.downTo(firm).stream().allMatch(word -> word.hasFailed() || (says(word, step, own) && hasItsReference(word, own)))).isPresent();
+                        && line.downTo(firm).stream()
+                                .allMatch(word ->
+                                        word.hasFailed() || (says(word, step, own) && hasItsReference(word, own))))
+                .isPresent();
     }
 
     /** Another machine's bid may ask the same, and is still not the one that the trader knows by this reference. */

@@ -167,10 +167,13 @@ final class Instruction {
         List<Word> unseen = unseen(date);
         Word first = run.getLast();
         long placedAt = first.hasOriginOf(word) ? date : estimate(first).orElse(0L);
-        boolean standsElsewhere = view.hasMarks() && lines().filter(other -> !other.id().equals(word.id))
+        boolean standsElsewhere = view.hasMarks()
+                && lines().filter(other -> !other.id().equals(word.id))
                         .flatMap(other -> before(other, date).limit(1))
                         .anyMatch(bid -> !bid.isWithdrawal() && bid.mark == word.mark);
-        return line.top().equals(Optional.of(word)) || endsAnotherBid(date) ||  (!standsElsewhere
+        return line.top().equals(Optional.of(word))
+                || endsAnotherBid(date)
+                || (!standsElsewhere
                         && unseen.stream()
                                 .limit(1)
                                 .allMatch(last -> last.isWithdrawal() && last.precedence.revision() < placedAt)

@@ -155,12 +155,18 @@ final class LineView {
     /** Whether its last word lacks its date, or has a receipt only without it. */
     boolean isUntimed() {
         return view.isOpen()
-                && top().filter(top -> lacksDate(top) || firm.filter(it -> lacksDate(it) && it.hasOriginOf(top)).isPresent()).isPresent();
+                && top().filter(top -> lacksDate(top)
+                                || firm.filter(it -> lacksDate(it) && it.hasOriginOf(top))
+                                        .isPresent())
+                        .isPresent();
     }
 
     /** A bid that was ended from another line keeps the first entry that did so, though that has been sealed again there. */
     private boolean lacksDate(Word word) {
-        return word.isUntimed() && (word.source().equals(word) || Instruction.sealsOf(view, word.source()).stream().noneMatch(seal -> !seal.isUntimed() && seal.isProven()));
+        return word.isUntimed()
+                && (word.source().equals(word)
+                        || Instruction.sealsOf(view, word.source()).stream()
+                                .noneMatch(seal -> !seal.isUntimed() && seal.isProven()));
     }
 
     /** The highest bid that stands if just the right entries in doubt arrive. */
@@ -225,12 +231,14 @@ final class LineView {
                 ? !word.hasFailed() && !word.listing.isOld()
                 : view.isOpen()
                         && !word.isInSet()
-                        && (word.isWithdrawal() || possibleBid().filter(this::hasWaited).isPresent());
+                        && (word.isWithdrawal()
+                                || possibleBid().filter(this::hasWaited).isPresent());
     }
 
     /** Whether it was placed again. Any other bid of the present listing is a new one, and no earlier change is meant for it. */
     private boolean hasWaited(Word bid) {
-        return bid.sealedMark == Entries.NO_MARK || words.stream().anyMatch(old -> !view.counts(old) && view.isOneBid(bid, old));
+        return bid.sealedMark == Entries.NO_MARK
+                || words.stream().anyMatch(old -> !view.counts(old) && view.isOneBid(bid, old));
     }
 
     /** Whether it is the last word here, or on a line from which it has moved its bid. */
@@ -248,7 +256,10 @@ final class LineView {
                         bid -> !bid.isWithdrawal() && downTo(bid).contains(word))
                 .isPresent();
         return (endsAnother || (word.isWithdrawal() && words.contains(word)))
-                && above(word).allMatch(end -> word.isWithdrawal() ? end.endsOnlyItsBid() || (view.counts(word) && !view.counts(end)) : end.endsOnlyItsBid() && end.isProven());
+                && above(word)
+                        .allMatch(end -> word.isWithdrawal()
+                                ? end.endsOnlyItsBid() || (view.counts(word) && !view.counts(end))
+                                : end.endsOnlyItsBid() && end.isProven());
     }
 
     /** Any bid on this line, as the trader is shown it. */

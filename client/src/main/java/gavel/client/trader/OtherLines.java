@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.function.Predicate;
 import gavel.protocol.bid.Line;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,7 +28,10 @@ final class OtherLines {
     /** @param isPassedOver whether a numbered row leaves another bid on its line */
     OtherLines(View view, String lot, List<Wish> rows, Predicate<Wish> isPassedOver) {
         this.view = view;
-        Set<String> named = rows.stream().filter(row -> row.line().isEmpty() || !isPassedOver.test(row)).map(Wish::line).collect(Collectors.toSet());
+        Set<String> named = rows.stream()
+                .filter(row -> row.line().isEmpty() || !isPassedOver.test(row))
+                .map(Wish::line)
+                .collect(Collectors.toSet());
         for (LineView other : view.on(lot)) {
             Line line = other.id().line();
             if (other.isWanted() && !named.contains(line.toString())) {

@@ -77,7 +77,7 @@ final class Placing {
 
         private final Map<Long, Word> wantedByMark = new HashMap<>();
         private final Set<Said> takenBack = new HashSet<>();
-        
+
         /** Why each of these rows is left out, unless another places the bid that has replaced it. */
         private final Map<Integer, String> behindWaiting = new HashMap<>();
 
@@ -168,7 +168,8 @@ final class Placing {
             left.removeIf(row -> wishes.get(row).deposit().isPresent()
                     && repeats(row, wishes.get(row).deposit(), numbered));
             left.removeIf(row -> repeats(row, Optional.empty(), numbered));
-            behindWaiting.forEach((row, why) -> steps.computeIfPresent(row, (_, step) -> repeated.contains(Verdicts.line(step)) ? step : step.leftOut(Optional.of(why))));
+            behindWaiting.forEach((row, why) -> steps.computeIfPresent(
+                    row, (_, step) -> repeated.contains(Verdicts.line(step)) ? step : step.leftOut(Optional.of(why))));
             if (!left.isEmpty()) {
                 placeFresh(left);
             }
@@ -248,7 +249,8 @@ final class Placing {
                 return;
             } else if (!stands
                     && line.isWanted()
-                    && !view.counts(top) && line.possibleBid().isEmpty() ) {
+                    && !view.counts(top)
+                    && line.possibleBid().isEmpty()) {
                 // A file places no amount that it does not have.
                 String why = "it was replaced by a bid%s, which waits to be placed again or replaced"
                         .formatted(top.amount.map(amount -> " of " + amount).orElse(""));
@@ -275,7 +277,9 @@ final class Placing {
             } else if (check.obstacle().isPresent()) {
                 planner.mistake(
                         wish.row(),
-                        check.obstacle().get().in(why -> where.apply((stands ? "" : "this bid has been replaced, and ") + why)));
+                        check.obstacle()
+                                .get()
+                                .in(why -> where.apply((stands ? "" : "this bid has been replaced, and ") + why)));
             } else if (stands && top.isUntimed() && !Dating.isDue(view, top)) {
                 planner.say(
                         line,

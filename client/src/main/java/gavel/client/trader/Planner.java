@@ -94,8 +94,6 @@ final class Planner {
     private final boolean together;
     private boolean spends;
 
-    
-
     private Optional<Money> exposure = Optional.empty();
 
     private Planner(Setting setting, Consent consent, boolean together) {
@@ -399,7 +397,9 @@ final class Planner {
     /** The deposit that a row is sealed with. It is empty, and the plan has a mistake, if there is none that covers it. */
     Optional<Money> depositFor(Wish wish) {
         Optional<Money> deposit = wish.deposit().or(() -> standardDeposit(setting.terms(), wish.lot()));
-        Optional<Mistake> problem = deposit.isEmpty() ? Optional.of(new Mistake(wish.mistake("deposit", "give a deposit, since neither the lot nor the account has a standard one")))
+        Optional<Mistake> problem = deposit.isEmpty()
+                ? Optional.of(new Mistake(wish.mistake(
+                        "deposit", "give a deposit, since neither the lot nor the account has a standard one")))
                 : uncovered(wish.lot(), wish.ask(), deposit.get()).map(it -> it.in(why -> wish.mistake("amount", why)));
         problem.ifPresent(why -> mistake(wish.row(), why));
         return deposit.filter(_ -> problem.isEmpty());
@@ -430,7 +430,9 @@ final class Planner {
         String cost = ask.quantity().isEmpty()
                 ? ""
                 : " could cost %s, which".formatted(Money.inRange(cents) ? new Money(cents) : "more than " + Money.MAX);
-        return Optional.of(new Mistake(Mistake.Kind.OVER_A_BOUND, "%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit)));
+        return Optional.of(new Mistake(
+                Mistake.Kind.OVER_A_BOUND,
+                "%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit)));
     }
 
     /** @param where puts the row in front of a problem */
@@ -504,7 +506,10 @@ final class Planner {
                 : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
         Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
-        funds.lack(rise, hasLimit).filter(_ -> needsFunds).map(lack -> new Mistake(hasLimit ? Mistake.Kind.OVER_A_BOUND : Mistake.Kind.OTHER, lack)).ifPresent(lack -> mistake(Optional.empty(), lack));
+        funds.lack(rise, hasLimit)
+                .filter(_ -> needsFunds)
+                .map(lack -> new Mistake(hasLimit ? Mistake.Kind.OVER_A_BOUND : Mistake.Kind.OTHER, lack))
+                .ifPresent(lack -> mistake(Optional.empty(), lack));
         setting.unreadExposure()
                 .filter(_ -> spends && needsFunds)
                 .map(why -> slip(Slip.Kind.UNREAD, "exposure", why))
@@ -527,9 +532,12 @@ final class Planner {
                 .distinct()
                 .toList();
         resends.keySet().removeAll(drafts.keySet());
-        List<Mistake> mistakes = mistakesByRow.values().stream().flatMap(List::stream).toList();
+        List<Mistake> mistakes =
+                mistakesByRow.values().stream().flatMap(List::stream).toList();
         return new Planned(
-                steps, mistakes.stream().map(Mistake::message).toList(), unallowed,
+                steps,
+                mistakes.stream().map(Mistake::message).toList(),
+                unallowed,
                 List.copyOf(drafts.values()),
                 List.copyOf(resends.values()),
                 said,
@@ -538,6 +546,7 @@ final class Planner {
                 setting.timing().isDated(),
                 spends,
                 exposure,
-                mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OVER_A_BOUND) && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
+                mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OVER_A_BOUND)
+                        && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
     }
 }

@@ -322,13 +322,17 @@ final class Verdicts {
         } else if (word.hasFailed()) {
             return new Judged(Verdict.REFUSED, word.against.map(Reason::explanation));
         } else if (since.isEmpty()
-                || since.stream().anyMatch(later -> !later.hasFailed() && !(later.saysTheSame(word) && check.hasItsReference(later, Optional.of(word))))) {
+                || since.stream()
+                        .anyMatch(later -> !later.hasFailed()
+                                && !(later.saysTheSame(word) && check.hasItsReference(later, Optional.of(word))))) {
             return isUndated(word) && (doubt.isPresent() || Dating.isDue(view, word))
                     ? new Judged(
                             Verdict.UNCONFIRMED,
                             (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
                     : new Judged(
-                            Verdict.OVERRIDDEN, (word.isUntimed() || doubled.contains(word.id)) && line.top()
+                            Verdict.OVERRIDDEN,
+                            (word.isUntimed() || doubled.contains(word.id))
+                                            && line.top()
                                                     .filter(top -> view.turn(top) > view.turn(word))
                                                     .isEmpty()
                                     ? UNSEEN

@@ -523,7 +523,13 @@ final class View {
                     .filter(word -> age(word) == 0 || isVoid(word) || !word.wasRefusedForItself())
                     .forEach(word -> (isVoid(word) ? voided : live).add(word));
             // A book with a row here was set while the lot took bids, so it withdrew the others before they were void.
-            voided.words(name).filter(Word::isInABook).map(Word::witness).distinct().filter(book -> !isVoid(book)).toList().forEach(voided::add);
+            voided.words(name)
+                    .filter(Word::isInABook)
+                    .map(Word::witness)
+                    .distinct()
+                    .filter(book -> !isVoid(book))
+                    .toList()
+                    .forEach(voided::add);
             return new Lot(lines(name, live), lines(name, voided));
         });
     }

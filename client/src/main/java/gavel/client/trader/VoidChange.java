@@ -54,11 +54,13 @@ record VoidChange(View view, Word word) {
                         .orElseGet(() -> new Unordered(view).mayBeLater(word, bid)))
                 .findAny()
                 .filter(_ -> isClear() || view.wordsOn(word.id.lot()).noneMatch(this::isLaterOwn))
-                .flatMap(bid -> view.whyVoid(word)
-                        .map(why -> why
-                                + (view.isWanted(bid)
-                                        ? ", and a bid has been placed anew: give it again if you still mean it, or else replace that bid with its present amount"
-                                        : ", and your withdrawal has ended the bid that was placed anew: place a new one if you still mean it, or else withdraw it again")));
+                .flatMap(
+                        bid -> view.whyVoid(word)
+                                .map(
+                                        why -> why
+                                                + (view.isWanted(bid)
+                                                        ? ", and a bid has been placed anew: give it again if you still mean it, or else replace that bid with its present amount"
+                                                        : ", and your withdrawal has ended the bid that was placed anew: place a new one if you still mean it, or else withdraw it again")));
     }
 
     private Draft follower(Word bid, Revision date) {

@@ -273,7 +273,8 @@ class TwoMachinesTest {
         Machine backup = main.backup();
         assertThatThrownBy(() -> main.send(renewal(main, replace("a", 190)))).hasMessageContaining("was withdrawn");
         // Only a mark can stop that bid if it is on its way to another line.
-        assertThat(verdicts(backup.send(renewal(backup, withdraw("a"))))).containsExactly(backup.setting(Way.CONFIRMED).view().hasMarks() ? Verdict.DONE : Verdict.PASSED_OVER);
+        assertThat(verdicts(backup.send(renewal(backup, withdraw("a")))))
+                .containsExactly(backup.setting(Way.CONFIRMED).view().hasMarks() ? Verdict.DONE : Verdict.PASSED_OVER);
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
