@@ -83,6 +83,7 @@ class VoidedChangesTest {
                 other outage> withdraw north a
                 other outage> replace north 50 a
                 other> resend
+                main> list
                 stands north 50
                 """);
     }

@@ -45,15 +45,20 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     record Book(List<Fact.Sealed> members, Entries commit) {}
 
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, terms, writeOnly))));
+        return seal(drafts, key, List.of(key), terms, writeOnly);
     }
 
-    private List<Prepared> prepare(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
+    /** @param keys those that the drafts' originals may have */
+    List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
+        return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, keys, terms, writeOnly))));
+    }
+
+    private List<Prepared> prepare(List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
         var prepared = new IdentityHashMap<Draft, Prepared>();
         drafts.stream()
                 .collect(Collectors.groupingBy(draft -> writeOnly
                         || draft.original()
-                                .filter(word -> isWriteOnly(word, key))
+                                .filter(word -> keys.stream().allMatch(any -> isWriteOnly(word, any)))
                                 .isPresent()))
                 .forEach((hidden, alike) -> {
                     Iterator<Prepared> entries = new Sealer(cluster, auction)
