@@ -160,3 +160,15 @@ The others only lost a mark, gained cases, moved a helper or followed a signatur
 A change after one restart [now keeps its order](bugs/slew-there-and-back-displaces-confirmed.md). Two tests used it to show what lists say of a change that cannot be ordered, so each has a second fault and the same assertions:
 `OrderOfInstructionsTest.everyListFailsUntilAChangeThatCouldNotBeOrderedIsGivenAgain` restarts again, and `TellingTest.theNoteOnAnUndatedChangeEndsOnceItIsGivenAgain` sets the clock.
 `OrderTest`'s slew there and back, and the oracle's `slew`, move the same two clocks as before, and leave the raw one alone.
+
+## A repeated withdrawal
+
+Three tests pinned exit code 1 for [the repeat of a withdrawal by reference](bugs/repeated-withdrawal-exits-1.md). Each still checks that the line's new bid stands.
+
+| test | now |
+| --- | --- |
+| `PlannerTest.aRepeatedWithdrawalLeavesTheNewBidThatHasTakenItsLine` | done, and its row must show the named bid as withdrawn |
+| `TwoMachinesTest.aChangeThatIsRenewedLeavesTheNewBidThatHasTakenItsLine` | done where marks name bids, and passed over as before elsewhere |
+| `repeats.txt`, "a bid after a withdrawal takes its line" | 0 and the withdrawn bid, and that machine must then see the new one |
+
+The oracle's model [changed in three places](oracle.md#thirteen-histories-traced).

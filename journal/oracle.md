@@ -70,23 +70,28 @@ It asked `money` with `all`, on seeds from 30,000,000, each used once. The count
 
 In the last, 342 of the 373 printed failures have a slow line. The commonest is the refusal that [no design avoids](order-of-instructions.md#what-cannot-be-ordered). The manual states it, and the model does not allow it,
 so no long search passes until one of them changes. The next is a command that goes by its folder after a second. Both are marked in `OrderOfInstructionsTest`.
-These failed too, and have no test. In some the model may be at fault. The machine is `main` unless another is named.
-
-    place north 50; drop_north; postpone; withdraw north; place north 50
-    place north 40; withdraw north; stalled replace north 20; other place north 20
-    other place north 20; late_read place north 20 a; withdraw north a
-    drop_north; held_commit set DE 20x60
-    set north 50; replace north 20; narrow; java place north 20, north 50
-    set DE 50x90, DE 30x70; replace DE 50x90 #2; place DE 50x90, DE 20x60
-    place DE 20x60 peak; held place DE 27x67 base #1; add DE 58x98 peak
-    set north 50 a; set north 50 a #2; java held place north 50 #1, north 40 #2; place north 30; list
-    other set north 20, north 40; suspend; postpone; place north 20; other unread place north 40
-    place north 20; cancel; replace north 20; postpone; other unread place north 26; resend
-    lost_receipt set north 40; outage place north 47; resend; list
-    place DE 20x60; set_clock; other withdraw DE; outage replace DE 40x80; place DE 40x80
-    set north 30; other add north 42; restart; unread withdraw north
 
 A time that seemed to follow the amounts by a second was the oracle's doing. The second run named a slot by an amount that was never shown, and so skipped a step and its pause.
+
+## Thirteen histories, traced
+
+These were the other shapes of that search. The machine is `main` unless another is named. Those that are *marked* are in `ModelDifferencesTest`.
+
+| history | what happens | outcome |
+| --- | --- | --- |
+| `other place north 20; late_read place north 20 a; withdraw north a` | `a` was confirmed by the other bid | [fixed](bugs/equal-amount-confirms-another-bid.md) |
+| `set north 50; replace north 20; narrow; java place north 20, north 50` | a placed bid was said to wait | [fixed](bugs/row-said-to-wait-behind-placed-bid.md) |
+| `place north 20; cancel; replace north 20; postpone; other unread place north 26; resend` | the resend placed a waiting bid | [fixed](bugs/unread-bid-meets-waiting-bid.md) |
+| `place north 40; withdraw north; stalled replace north 20; other place north 20` | The replacement finds the overlapping command's bid, and 20 stands as both say. The model allowed that only where no bid had ended. | model changed |
+| `drop_north; held_commit set DE 20x60` | None of the book counts. The model did not let it be lost on the withdrawn lot, and so saw half a book. | model changed |
+| `set DE 50x90, DE 30x70; replace DE 50x90 #2; place DE 50x90, DE 20x60` | The file lists one of two equal steps, and is stopped. The model let one row list both. | model changed |
+| `place north 50; drop_north; postpone; withdraw north; place north 50` | The withdrawal is taken to be of the void bid, so its words need a new reference. The model forgets void bids. | marked |
+| `place DE 20x60 peak; held place DE 27x67 base #1; add DE 58x98 peak` | The new `peak` is confirmed and ends the old one, which the held row was to end. The model would refuse it while that row is lost. | marked |
+| `set north 50 a; set north 50 a #2; java held place north 50 #1, north 40 #2; place north 30; list` | Line 1 has had 50, so that row is passed over, and shown as ended. The model takes it for a new bid. | marked |
+| `other set north 20, north 40; suspend; postpone; place north 20; other unread place north 40` | With `--allow unread`, the folder places 40 beside the 20 that it knows. Both were asked for. The model wants `--further`. | marked |
+| `lost_receipt set north 40; outage place north 47; resend; list` | The new bid gives way to the folder's own book. The note blamed another machine, which is mended. The model lets a bid give way only to another machine. | marked |
+| `place DE 20x60; set_clock; other withdraw DE; outage replace DE 40x80; place DE 40x80` | The stored amount lies under the withdrawal, so the same words need a new reference, as the answer says. | marked |
+| `set north 30; other add north 42; restart; unread withdraw north` | The unconfirmed withdrawal has only its earliest date, so it ends one bid of two until a read. Promise 8 allows that, and the model wants both or neither. | marked |
 
 ## Where the model was wrong
 

@@ -13,4 +13,4 @@ A new amount is not carried over, since the lot may deliver something else by no
 
 **Test.** `VoidedChangesTest`.
 
-**Still open.** A tester of the fix found that a new amount which follows such a withdrawal is lost with no note, which is marked. So is a lot's withdrawal that 4.0.0 stored, which has no test.
+**Since then.** A tester of the fix found two gaps, which are mended: [a new amount after such a withdrawal](void-withdrawal-beats-later-amount.md), and [a withdrawal that 4.0.0 stored](dated-void-withdrawal-is-lost.md).

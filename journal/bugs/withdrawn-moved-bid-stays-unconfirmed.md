@@ -1,10 +1,13 @@
-# A withdrawn bid that a book had moved stays `unconfirmed` (open)
+# A withdrawn bid that a book had moved stayed `unconfirmed`
 
 **Found by** an independent model tester of the trader's clients.
 
-**How it shows.** One machine's desk sets a book with `p` on line 1. Another machine sets a book with `p` on line 3, and changes its price. The first desk, with its line down, withdraws `p`.
-Once the line is back the bid ends and nothing is charged, but that folder lists the last price as `unconfirmed` and says to give it again. If `p` stays on line 1, all is well.
+**How it showed.** One machine's desk set a book with `p` on line 1. Another machine set a book with `p` on line 3, and changed its price. The first desk, with its line down, withdrew `p`.
+Once the line was back the bid ended, but that folder listed the last price as `unconfirmed` for good.
 
-**Cause.** Not traced. The tester suspects that `LineView.isUntimed` holds for line 3.
+**Cause.** A running program sends the undated withdrawal before its read, and that already ends the bid by its mark. The dated one then finds nothing left to end, so the bid's line showed only the undated one.
+Two earlier transcripts missed it because a new process reads first, and never sends that entry.
 
-Two transcripts for the oracle did not show it, so it has no test yet. It still shows on real processes at bc6dad25.
+**Fix.** `LineView` takes an end from another line as dated once any of its seals is dated and has a receipt. It costs nothing.
+
+**Test.** `FalseAnswersTest.aMovedBidIsListedAsWithdrawnOnceItsWithdrawalHasItsDate`. The tester's script passes on real processes.
