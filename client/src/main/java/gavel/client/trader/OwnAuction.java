@@ -260,7 +260,12 @@ final class OwnAuction {
             return view.key().flatMap(trader.keys::find).stream()
                     .flatMap(key -> trader
                             .sealing(listing.auction())
-                            .seal(drafts, key, trader.keys.all(), listing.terms().orElseThrow(), trader.writeOnly)
+                            .seal(
+                                    drafts,
+                                    key,
+                                    trader.keys.all(),
+                                    listing.terms().orElseThrow(),
+                                    trader.writeOnly)
                             .stream())
                     .map(home::add)
                     .toList();

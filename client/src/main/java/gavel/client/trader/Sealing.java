@@ -53,7 +53,8 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
         return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, keys, terms, writeOnly))));
     }
 
-    private List<Prepared> prepare(List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
+    private List<Prepared> prepare(
+            List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
         var prepared = new IdentityHashMap<Draft, Prepared>();
         drafts.stream()
                 .collect(Collectors.groupingBy(draft -> writeOnly
