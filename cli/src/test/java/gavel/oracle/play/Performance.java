@@ -48,6 +48,7 @@ public final class Performance {
     private final Map<String, String> slotsByWords = new HashMap<>();
     private final List<Played> played = new ArrayList<>();
     private SigningKey key;
+    private int listings;
     private Optional<Digest> open = Optional.empty();
 
     private Performance(Ground ground, Path root) {
@@ -198,7 +199,8 @@ public final class Performance {
         Function<String, Listing.Lot> lot = name -> new Listing.Lot(name, Optional.empty(), Money.ZERO, highest);
         Listing listing = new Listing(
                 NAME,
-                ground.nowNs() + Duration.ofDays(20).toNanos(),
+                // No time passes before the first step, and an equal listing would be the cancelled one.
+                ground.nowNs() + Duration.ofDays(20).plusSeconds(listings++).toNanos(),
                 List.of(lot.apply(Row.WHOLE), lot.apply(Row.DIVISIBLE).with(Product.megawatts(1000, 60))));
         Digest id = listing.id(ground.cluster());
         order(new Instruction.ListAuction(

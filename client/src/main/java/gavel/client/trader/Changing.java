@@ -72,8 +72,11 @@ final class Changing {
                 .sorted(Comparator.comparing(row -> name.apply(rows.get(row)).isOnlyLot()))
                 .forEachOrdered(row -> {
                     BidName bid = name.apply(rows.get(row));
-                    if (bid.isOnlyLot() && !namedAlone.add(bid.lot())) {
-                        planner.mistake(bid.row(), bid.mistake(NAMED_TWICE));
+                    Optional<String> unclear = bid.isOnlyLot() && !namedAlone.add(bid.lot())
+                            ? Optional.of(NAMED_TWICE)
+                            : finder.twofold(bid);
+                    if (unclear.isPresent()) {
+                        planner.mistake(bid.row(), bid.mistake(unclear.get()));
                     } else {
                         plan.apply(rows.get(row)).ifPresent(step -> steps.put(row, step));
                     }

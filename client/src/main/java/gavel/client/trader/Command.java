@@ -44,15 +44,19 @@ final class Command {
                     .toList());
         }
 
-        /** The folder's single words that have been given above its own since, and are to be sent. */
-        List<Word> laterOwnWords(View view) {
+        /** The folder's single words that have been given above its own since. */
+        Stream<Word> laterOwnWords(View view) {
             return sealed.stream()
                     .flatMap(word -> Instruction.sealsOf(view, word).stream())
                     .flatMap(word -> view.line(word.id).above(word))
                     .map(Word::source)
-                    .filter(word -> !word.isInSet() && view.counts(word) && !word.isHeldBack())
+                    .filter(word -> word.wasSeenWhenSealed() && view.counts(word) && !word.isHeldBack())
+                    .distinct();
+        }
+
+        List<Word> laterOwnWordsToSend(View view) {
+            return laterOwnWords(view)
                     .filter(word -> view.line(word.id).awaits(word))
-                    .distinct()
                     .toList();
         }
 
@@ -394,11 +398,14 @@ final class Command {
         Outcome outcome = judge(request, stored, reading);
         if (reading.shortfall().isPresent()
                 || outcome.rows().stream().noneMatch(row -> row.verdict() == Outcome.Verdict.UNCONFIRMED)
-                || auction.look(stored::laterOwnWords).isEmpty()) {
+                || auction.look(view -> stored.laterOwnWords(view).findAny().isEmpty())) {
             return outcome;
         }
-        // Another thread's later word is on its way, and its receipt settles this one too.
-        auction.sender.send(auction.store.write(() -> stored.laterOwnWords(auction.view())), Progress.NONE, patience);
+        // Another thread's later word is on its way, or has just arrived. Its receipt settles this one too.
+        if (!auction.look(stored::laterOwnWordsToSend).isEmpty()) {
+            auction.sender.send(
+                    auction.store.write(() -> stored.laterOwnWordsToSend(auction.view())), Progress.NONE, patience);
+        }
         return judge(request, stored, reading);
     }
 

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.sheet.Texts;
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -123,6 +124,28 @@ final class Finder {
     private static boolean asksAs(BidName name, LineView line) {
         return (name.amount().isPresent() || name.quantity().isPresent())
                 && line.top().flatMap(top -> top.amount).filter(name::describes).isPresent();
+    }
+
+    /** The mistake for a word that is both a lot where the trader has bid, and the name of a bid on another. Either may have ended unnoticed. */
+    Optional<String> twofold(BidName name) {
+        String word = name.which();
+        if (!name.lot().isEmpty() || !mayHaveBidOn(word)) {
+            return Optional.empty();
+        }
+        return fitting(name).stream()
+                .filter(bid -> !bid.isWithdrawal() && !bid.id.lot().equals(word))
+                .findFirst()
+                .map(bid -> "%s is a lot, and also names a bid on %s: name the one that you mean by its slot"
+                        .formatted(Texts.quote(word), bid.id.lot()));
+    }
+
+    private boolean mayHaveBidOn(String lot) {
+        return view.wordsOn(lot).anyMatch(word -> !word.isWithdrawal())
+                || view.listings().stream()
+                        .filter(listing ->
+                                listing.lacksPast() || listing.skipping().below() > 0)
+                        .anyMatch(listing ->
+                                listing.terms().flatMap(terms -> terms.lot(lot)).isPresent());
     }
 
     /** The void bids that fit the name. */

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private final PaperAuction auction = new PaperAuction();
@@ -214,5 +215,21 @@ class PlannerTest {
         auction.funds = Money.MAX;
         Request file = new Request.Place(Collections.nCopies(200_000, wish("south", 100, "")));
         assertThat(main.plan(file, Consent.NONE).drafts()).hasSize(200_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"south", "east"})
+    void aWordThatIsALotAndAReferenceNamesNeitherBidThoughOneHasEnded(String ended) {
+        main.send(place(wish("south", 100, "east"), wish("east", 50, "")));
+        auction.machine().send(new Request.Withdraw(List.of(BidName.of(ended, ""))));
+        assertThat(mistakes(replace("east", 400))).singleElement().asString().contains("is a lot, and also names");
+        assertThat(mistakes(withdraw("east"))).singleElement().asString().contains("is a lot, and also names");
+    }
+
+    @Test
+    void aReferenceMayReadLikeALotThatHasHadNoBid() {
+        main.send(place(wish("south", 100, "east")));
+        main.send(replace("east", 120));
+        assertThat(auction.standing()).containsExactly("south 120");
     }
 }
