@@ -52,7 +52,7 @@ export interface OwnBid {
   status?: RowStatus;
   reason?: Reason;
   /** A later instruction for it that has no receipt. */
-  change?: { withdrawal: boolean; amount?: string; failed: boolean; reason?: Reason };
+  change?: { withdrawal: boolean; amount?: string; quantity?: number; failed: boolean; reason?: Reason };
   remark?: string;
 }
 

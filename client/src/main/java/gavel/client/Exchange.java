@@ -248,17 +248,12 @@ public final class Exchange {
                 said -> new UrgentOrder.Holders(said.size(), Collections.frequency(said, true)));
     }
 
-    /** How many validators say that they would vote for a handover to this cluster. One on 4.0.0 lacks the route, and votes for any. */
-    CompletableFuture<Integer> acceptances(Digest next) {
-        return Futures.map(
-                Futures.then(
-                        client.clock().dateNs(),
-                        _ -> askEach(
-                                client.withPass(Call.get(Urls.acceptance(next)), key),
-                                reply -> reply.status() == 404
-                                        || reply.as(Replies.Acceptance.class).accepted(),
-                                HOLDER_PATIENCE_S)),
-                said -> Collections.frequency(said, true));
+    /** Whether each validator that answers would vote for a handover to this cluster. One on 4.0.0 lacks the route, and votes for any. */
+    CompletableFuture<List<Boolean>> acceptances(Digest next) {
+        return Futures.then(client.clock().dateNs(), _ -> askEach(
+                client.withPass(Call.get(Urls.acceptance(next)), key),
+                reply -> reply.status() == 404 || reply.as(Replies.Acceptance.class).accepted(),
+                HOLDER_PATIENCE_S));
     }
 
     /** What the first shard's processes say in time. */

@@ -10,6 +10,7 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
 import gavel.wire.Digest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -112,10 +113,11 @@ public final class Handover {
     /** Otherwise the order would wait in the validators, with no answer. */
     private CompletableFuture<Boolean> heirIsAccepted(Exchange exchange) {
         Digest next = heir.cluster().id();
-        return Futures.map(exchange.acceptances(next), accepting -> {
+        return Futures.map(exchange.acceptances(next), said -> {
+            int accepting = Collections.frequency(said, true);
             if (accepting < old.cluster().quorum()) {
                 throw new ClusterException(
-                        false,
+                        old.cluster().size() - Collections.frequency(said, false) < old.cluster().quorum(),
                         "only %d of this cluster's validators said that they accept the next one, and %d must, so nothing was done. Each administrator who agrees runs: gavel validator accept CONFIG %s"
                                 .formatted(accepting, old.cluster().quorum(), next));
             }

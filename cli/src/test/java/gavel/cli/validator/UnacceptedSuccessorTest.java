@@ -30,9 +30,9 @@ class UnacceptedSuccessorTest {
             admin.start(configs(1));
             admin.start(configs(2));
 
-            admin.refused(HAND_OVER, 3, "only 1 of this cluster's validators");
+            admin.refused(HAND_OVER, 1, "only 1 of this cluster's validators");
             admin.ok("validator accept @1/b/validator-0.json " + old.id());
-            admin.refused(HAND_OVER, 3, "gavel validator accept CONFIG " + next.id());
+            admin.refused(HAND_OVER, 1, "gavel validator accept CONFIG " + next.id());
             admin.ok("validator accept @1/b/validator-0.json " + next.id());
             assertThat(admin.ok(HAND_OVER)).contains(next.id().toString());
         }
