@@ -250,10 +250,13 @@ public final class Exchange {
 
     /** Whether each validator that answers would vote for a handover to this cluster. One on 4.0.0 lacks the route, and votes for any. */
     CompletableFuture<List<Boolean>> acceptances(Digest next) {
-        return Futures.then(client.clock().dateNs(), _ -> askEach(
-                client.withPass(Call.get(Urls.acceptance(next)), key),
-                reply -> reply.status() == 404 || reply.as(Replies.Acceptance.class).accepted(),
-                HOLDER_PATIENCE_S));
+        return Futures.then(
+                client.clock().dateNs(),
+                _ -> askEach(
+                        client.withPass(Call.get(Urls.acceptance(next)), key),
+                        reply -> reply.status() == 404
+                                || reply.as(Replies.Acceptance.class).accepted(),
+                        HOLDER_PATIENCE_S));
     }
 
     /** What the first shard's processes say in time. */

@@ -117,7 +117,8 @@ public final class Handover {
             int accepting = Collections.frequency(said, true);
             if (accepting < old.cluster().quorum()) {
                 throw new ClusterException(
-                        old.cluster().size() - Collections.frequency(said, false) < old.cluster().quorum(),
+                        old.cluster().size() - Collections.frequency(said, false)
+                                < old.cluster().quorum(),
                         "only %d of this cluster's validators said that they accept the next one, and %d must, so nothing was done. Each administrator who agrees runs: gavel validator accept CONFIG %s"
                                 .formatted(accepting, old.cluster().quorum(), next));
             }

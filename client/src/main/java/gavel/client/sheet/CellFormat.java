@@ -1,6 +1,5 @@
 package gavel.client.sheet;
 
-import java.util.stream.Stream;
 import gavel.protocol.Money;
 import java.math.BigDecimal;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How a spreadsheet shows a stored number. People go by what it shows, so a number is read as shown or refused.
@@ -66,7 +66,9 @@ record CellFormat(String code, List<Look> looks, String before, String after) {
         for (CellFormat other : others) {
             all = new CellFormat(
                     all.code + " or " + other.code,
-                    Stream.concat(all.looks.stream(), other.looks.stream()).distinct().toList(),
+                    Stream.concat(all.looks.stream(), other.looks.stream())
+                            .distinct()
+                            .toList(),
                     all.before + other.before,
                     all.after + other.after);
         }

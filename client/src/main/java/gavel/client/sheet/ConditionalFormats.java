@@ -43,13 +43,12 @@ final class ConditionalFormats implements Parts.Reader {
                     "a sheet has more than " + MAX_RANGES + " ranges with a conditional number format");
         }
         return row -> {
-            List<Range> inRow = all.stream()
-                    .filter(range -> range.cells().containsRow(row))
-                    .toList();
+            List<Range> inRow =
+                    all.stream().filter(range -> range.cells().containsRow(row)).toList();
             return column -> inRow.stream()
                     .filter(range -> range.cells().containsColumn(column))
                     .map(Range::format)
-.distinct()
+                    .distinct()
                     .toList();
         };
     }

@@ -116,7 +116,8 @@ public record Sheet<T>(List<T> rows) {
         Map<String, Integer> columns = new HashMap<>();
         for (int i = 0; i < header.headings().size(); i++) {
             String heading = header.headings().get(i);
-            if ((layout.columns().contains(heading) || layout.passed().contains(heading)) && columns.put(heading, i) != null) {
+            if ((layout.columns().contains(heading) || layout.passed().contains(heading))
+                    && columns.put(heading, i) != null) {
                 throw new IllegalArgumentException("it has two columns named " + heading);
             }
         }

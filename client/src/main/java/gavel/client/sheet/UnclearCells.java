@@ -90,5 +90,4 @@ final class UnclearCells implements Parts.Reader {
             }
         }
     }
-
 }

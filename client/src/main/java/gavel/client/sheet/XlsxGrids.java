@@ -2,7 +2,6 @@ package gavel.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.IntFunction;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -121,7 +121,8 @@ final class XlsxGrids {
                                 at,
                                 row.stream()
                                         .limit(MAX_COLUMNS)
-                                        .map(cell -> cell(cell, usualFormat, inRow, column -> worded.at(file, at - 1, column)))
+                                        .map(cell -> cell(
+                                                cell, usualFormat, inRow, column -> worded.at(file, at - 1, column)))
                                         .toList());
                     })
                     .map(line -> unclear.mark(sheet.getId(), line));
@@ -130,7 +131,11 @@ final class XlsxGrids {
         }
     }
 
-    private Grid.Cell cell(@Nullable Cell cell, String usualFormat, IntFunction<List<CellFormat>> conditions, IntFunction<CellFormat> ofText) {
+    private Grid.Cell cell(
+            @Nullable Cell cell,
+            String usualFormat,
+            IntFunction<List<CellFormat>> conditions,
+            IntFunction<CellFormat> ofText) {
         if (cell == null) {
             return Grid.Cell.EMPTY;
         }
@@ -171,8 +176,8 @@ final class XlsxGrids {
 
     private Grid.Cell text(Cell cell, CellFormat format) {
         Grid.Cell plain = Grid.Cell.of(format.shown(ESCAPE.matcher(cell.getText())
-                .replaceAll(
-                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))));
+                .replaceAll(escape ->
+                        Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))))));
         return marked.has(cell.getText()) ? new Grid.Cell(Grid.Cell.Kind.PIECES, plain.text()) : plain;
     }
 }

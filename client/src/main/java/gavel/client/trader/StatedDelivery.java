@@ -26,7 +26,8 @@ final class StatedDelivery {
         for (String column : COLUMNS) {
             String stated = wish.delivery().get(column);
             Optional<String> listed = product.flatMap(it -> listed(it, column));
-            if (stated != null && listed.filter(text -> agree(column, stated, text)).isEmpty()) {
+            if (stated != null
+                    && listed.filter(text -> agree(column, stated, text)).isEmpty()) {
                 return Optional.of(wish.mistake(
                         column,
                         "the lot is listed with %s, not %s. If you mean this lot, delete the column"

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.Map;
 import gavel.client.sheet.PriceUnit;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Sheet;
@@ -8,6 +7,7 @@ import gavel.client.sheet.Texts;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -67,7 +67,14 @@ public record Wish(
         delivery = Map.copyOf(delivery);
     }
 
-    public Wish(String lot, Money amount, Optional<Integer> quantity, Optional<Money> deposit, String reference, String line, Optional<Long> row) {
+    public Wish(
+            String lot,
+            Money amount,
+            Optional<Integer> quantity,
+            Optional<Money> deposit,
+            String reference,
+            String line,
+            Optional<Long> row) {
         this(lot, amount, quantity, deposit, reference, line, row, Map.of());
     }
 
@@ -123,7 +130,7 @@ public record Wish(
                 row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
                 row.text("line", BidName::line).orElse(""),
                 Optional.of(row.number()),
- StatedDelivery.in(row));
+                StatedDelivery.in(row));
     }
 
     private static String checked(String reference) {

@@ -2,20 +2,20 @@ package gavel.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import gavel.client.trader.Wish;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Repricing;
+import gavel.client.trader.Wish;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
 import org.dhatim.fastexcel.Worksheet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parts of a file that change what it means must not be passed over. */
 class PassedOverTest {
@@ -27,11 +27,13 @@ class PassedOverTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "lot,amount,state\nnorth,100,active\nsouth,190,cancelled",
-        "lot,amount,state,stamp\nnorth,100,acknowledged,\nsouth,190,cancelled,",
-        "lot,slot,amount,quantity\nnorth,10:00,30,5\nnorth,11:00,20,5",
-        "lot,amount,quantity,filled\nnorth,30,50,50"})
+    @ValueSource(
+            strings = {
+                "lot,amount,state\nnorth,100,active\nsouth,190,cancelled",
+                "lot,amount,state,stamp\nnorth,100,acknowledged,\nsouth,190,cancelled,",
+                "lot,slot,amount,quantity\nnorth,10:00,30,5\nnorth,11:00,20,5",
+                "lot,amount,quantity,filled\nnorth,30,50,50"
+            })
     void aTradersOwnColumnIsNotTakenForOneOfAList(String file) {
         assertThatIllegalArgumentException().isThrownBy(() -> Wish.FILE.read("bids", file.getBytes(UTF_8)));
     }
@@ -48,7 +50,8 @@ class PassedOverTest {
     @ValueSource(strings = {"B2", "A5 B1:B9", "B:B", "2:2"})
     void aConditionMayShowAnAmountInAnotherUnit(String cells) throws IOException {
         String listed = "<conditionalFormatting sqref=\"%s\"><cfRule dxfId=\"1\"/></conditionalFormatting>";
-        String own = "<extLst><conditionalFormatting><cfRule><dxf>%s</dxf></cfRule><sqref>%s</sqref></conditionalFormatting></extLst>";
+        String own =
+                "<extLst><conditionalFormatting><cfRule><dxf>%s</dxf></cfRule><sqref>%s</sqref></conditionalFormatting></extLst>";
         String kroner = "<numFmt numFmtId=\"170\" formatCode=\"0.00 &quot;NOK&quot;\"/>";
         String plain = "<numFmt numFmtId=\"170\" formatCode=\"0.00\"/>";
 
@@ -58,8 +61,8 @@ class PassedOverTest {
                     .isThrownBy(() -> Wish.FILE.read("bids", file))
                     .withMessageContaining("NOK");
         }
-        for (byte[] file : List.of(
-                conditional(plain, listed.formatted(cells)), conditional(kroner, listed.formatted("C2 B3")))) {
+        for (byte[] file :
+                List.of(conditional(plain, listed.formatted(cells)), conditional(kroner, listed.formatted("C2 B3")))) {
             assertThat(Wish.FILE.read("bids", file).rows())
                     .map(wish -> wish.amount().toString())
                     .containsExactly("1200.00");
