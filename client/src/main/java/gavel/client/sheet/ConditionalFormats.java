@@ -35,7 +35,7 @@ final class ConditionalFormats implements Parts.Reader {
         List<Range> all = rules.stream()
                 .filter(rule -> rule.sheetFile().equals(sheetFile) && byStyle.containsKey(rule.style()))
                 .flatMap(rule -> List.of(rule.ranges().strip().split("\\s+")).stream()
-                        .map(cells -> new Range(range(cells), byStyle.get(rule.style()))))
+                        .map(cells -> new Range(range(cells), byStyle.getOrDefault(rule.style(), CellFormat.GENERAL))))
                 .limit(MAX_RANGES + 1)
                 .toList();
         if (all.size() > MAX_RANGES) {
