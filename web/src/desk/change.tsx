@@ -71,7 +71,11 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
           {terms.takesDeposits && (
             <label>
               New deposit
-              <input name="deposit" inputMode="decimal" placeholder={meant === bid ? amount(bid.deposit) : "As before"} />
+              <input
+                name="deposit"
+                inputMode="decimal"
+                placeholder={meant === bid ? amount(bid.deposit) : "As before"}
+              />
             </label>
           )}
         </div>
