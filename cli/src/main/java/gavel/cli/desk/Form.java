@@ -1,6 +1,5 @@
 package gavel.cli.desk;
 
-import java.util.Map;
 import gavel.client.sheet.Decimals;
 import gavel.client.sheet.Sheet;
 import gavel.client.sheet.Texts;
@@ -14,6 +13,7 @@ import gavel.protocol.Money;
 import gavel.protocol.market.Product;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -70,7 +70,11 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private static Row of(
-                BidName name, Optional<Money> amount, Optional<Integer> quantity, Optional<Money> deposit, Map<String, String> delivery) {
+                BidName name,
+                Optional<Money> amount,
+                Optional<Integer> quantity,
+                Optional<Money> deposit,
+                Map<String, String> delivery) {
             return new Row(
                     name.lot(),
                     amount.map(Money::toString),
@@ -103,7 +107,14 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
 
         private Wish wish() {
             return new Wish(
-                    Texts.lot(lot), requiredAmount(), megawatts(), money(deposit), text(reference), text(line), number, delivery.orElse(Map.of()));
+                    Texts.lot(lot),
+                    requiredAmount(),
+                    megawatts(),
+                    money(deposit),
+                    text(reference),
+                    text(line),
+                    number,
+                    delivery.orElse(Map.of()));
         }
 
         private Repricing repricing() {

@@ -50,12 +50,13 @@ class PassedOverTest {
     @ValueSource(strings = {"B2", "A5 B1:B9", "B:B", "2:2"})
     void aConditionMayShowAnAmountInAnotherUnit(String cells) throws IOException {
         String listed = "<conditionalFormatting sqref=\"%s\"><cfRule dxfId=\"1\"/></conditionalFormatting>";
-                String kroner = "<numFmt numFmtId=\"170\" formatCode=\"0.00 &quot;NOK&quot;\"/>";
-String own = "<extLst><conditionalFormatting><cfRule><dxf>%s</dxf></cfRule><sqref>%s</sqref></conditionalFormatting></extLst>".formatted(kroner, cells);
+        String kroner = "<numFmt numFmtId=\"170\" formatCode=\"0.00 &quot;NOK&quot;\"/>";
+        String own =
+                "<extLst><conditionalFormatting><cfRule><dxf>%s</dxf></cfRule><sqref>%s</sqref></conditionalFormatting></extLst>"
+                        .formatted(kroner, cells);
         String plain = "<numFmt numFmtId=\"170\" formatCode=\"0.00\"/>";
 
-        for (byte[] file : List.of(
-                conditional(kroner, listed.formatted(cells)), conditional(plain, own))) {
+        for (byte[] file : List.of(conditional(kroner, listed.formatted(cells)), conditional(plain, own))) {
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> Wish.FILE.read("bids", file))
                     .withMessageContaining("NOK");
