@@ -251,10 +251,6 @@ public final class Register {
         return from == otherFrom ? sets.index(number) < sets.index(other) : copies.ranksBefore(from, otherFrom);
     }
 
-    long stampNs(int number) {
-        return copies.rank(number, 0).stampNs();
-    }
-
     public void sortByRank(int[] numbers) {
         IntSort.sort(numbers, 0, numbers.length, this::ranksBefore);
     }

@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Cells;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -150,15 +149,7 @@ final class Scopes {
         };
         LotHistory.judge(downwards.length, upwards, swept, hasMarks, (_, _) -> true, register.salt(), overflow)
                 .forEach(fate ->
-                        register.lines().place(fate.entry(), fate.replaces().orElse(LineRules.NONE), fate.stands() && !(hasMarks && isSweptByItsStamp(fate.entry(), swept))));
-    }
-
-    /** A plain bid was given before its stamp, and so before any sweep with a later date. */
-    private boolean isSweptByItsStamp(int slot, Sweeps<Integer> swept) {
-        Said<Integer> last = swept.lastBefore(new Precedence(Long.MAX_VALUE, false, Digest.ZERO));
-        return last != null
-                && register.sets().date(slot).revision() == 0
-                && Revision.at(register.stampNs(slot)).value() < last.date().revision();
+                        register.lines().place(fate.entry(), fate.replaces().orElse(LineRules.NONE), fate.stands()));
     }
 
     private Scope scope(int slot) {
