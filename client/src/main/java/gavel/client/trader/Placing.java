@@ -461,14 +461,6 @@ final class Placing {
                     .map(view::reference)
                     .orElse(wish.reference());
             planner.say(line, Optional.of(amount), deposit.get(), mark, reference, Reach.NOTHING, rowsLike(wish));
-            if (view.hasMarks() && wish.isNamedByLine() && !namesLineOne && namesake.isEmpty()) {
-                // Ends the same words, if they are on their way with no line.
-                long ofWords = view.unnamedMark(wish, 0);
-                if (view.lastWith(lot, ofWords).isEmpty()) {
-                    LineView spare = view.line(LineId.spare(lot, ofWords));
-                    planner.say(spare, Optional.empty(), Money.ZERO, ofWords, "", Reach.ITS_REFERENCE, 0);
-                }
-            }
             Step step = Planner.step(Action.PLACE, line, reference, Optional.of(amount), deposit.get(), slips);
             steps.put(row, step.placedBeside(beside, line.isLive()));
         }
