@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import java.util.Collections;
-import java.security.SecureRandom;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -28,8 +26,6 @@ import java.util.stream.Stream;
 final class Booking {
     /** What validators see of a bid, beside its lot and line. */
     private record Looks(long name, Money deposit) {}
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Planner planner;
     private final View view;
@@ -125,8 +121,7 @@ final class Booking {
         // Validators that have no room for a new bid still take a change.
         keepLines(lot, left, taken, _ -> true, _ -> true);
         long number = 1;
-        // Nothing then ties a line to a place in the curve, so the lines that a later book keeps look random.
-        Collections.shuffle(left, RANDOM);
+        left.sort(null);
         for (int row : left) {
             while (taken.putIfAbsent(Line.numbered(number), row) != null) {
                 number++;
@@ -151,14 +146,9 @@ final class Booking {
     }
 
     /** Rows that look alike can change places unseen. Each goes to a bid that asks the same, and so keeps its rank in a tie. */
-    private void keepTies(String lot, List<Line> chosen, Map<Line, Integer> taken) {
-        Looks looks = looks(taken.get(chosen.getFirst()));
-        List<Line> alike = new ArrayList<>(chosen);
-        bidsOn(lot)
-                .filter(bid -> !taken.containsKey(bid.id.line()) && looks.equals(new Looks(bid.name(), bid.deposit)))
-                .forEach(bid -> alike.add(bid.id.line()));
-        Collections.shuffle(alike, RANDOM);
-        Map<Optional<Ask>, Deque<Integer>> rows = chosen.stream().map(taken::remove)
+    private void keepTies(String lot, List<Line> alike, Map<Line, Integer> taken) {
+        Map<Optional<Ask>, Deque<Integer>> rows = alike.stream()
+                .map(taken::get)
                 .collect(Collectors.groupingBy(
                         row -> Optional.of(wishes.get(row).ask()), Collectors.toCollection(ArrayDeque::new)));
         Deque<Line> changed = new ArrayDeque<>();
