@@ -93,6 +93,8 @@ These were the other shapes of that search. The machine is `main` unless another
 | `place DE 20x60; set_clock; other withdraw DE; outage replace DE 40x80; place DE 40x80` | The stored amount lies under the withdrawal, so the same words need a new reference, as the answer says. | marked |
 | `set north 30; other add north 42; restart; unread withdraw north` | The unconfirmed withdrawal has only its earliest date, so it ends one bid of two until a read. Promise 8 allows that, and the model wants both or neither. | marked |
 
+A postponement as a history's first step gave the cancelled listing's id again, since no time had passed, and the shrinker led other failures to that. Each listing now closes a second later than it would.
+
 ## Where the model was wrong
 
 Each of these raised a false alarm, and was changed to what the manual says: a confirmed repeat does not override an earlier withdrawal that is still on its way; a new bid from an outage gives way to another machine's
