@@ -38,6 +38,15 @@ final class IntRows {
         return page(cell) < pages.size() ? (int) (pages.get(page(cell)).get(word(cell)) >>> shift(cell)) - 1 : NONE;
     }
 
+    /** Of many rows, of which some may be {@link #NONE}. In this loop their waits for memory overlap. */
+    int[] column(int[] rows, int column) {
+        int[] values = new int[rows.length];
+        for (int at = 0; at < rows.length; at++) {
+            values[at] = rows[at] == NONE ? NONE : get(rows[at], column);
+        }
+        return values;
+    }
+
     void set(int row, int column, int value) {
         int cell = row * columns + column;
         if (cell < CELLS_ON_HEAP) {
@@ -52,7 +61,17 @@ final class IntRows {
         }
         LongBuffer page = pages.get(page(cell));
         long neighbour = page.get(word(cell)) & ~(0xFFFF_FFFFL << shift(cell));
-        page.put(word(cell), neighbour | (value + 1L) << shift(cell));
+        page.put(word(cell), neighbour | Integer.toUnsignedLong(value + 1) << shift(cell));
+    }
+
+    /** From this column and the next. */
+    long getLong(int row, int column) {
+        return (long) get(row, column) << Integer.SIZE | Integer.toUnsignedLong(get(row, column + 1));
+    }
+
+    void setLong(int row, int column, long value) {
+        set(row, column, (int) (value >>> Integer.SIZE));
+        set(row, column + 1, (int) value);
     }
 
     private static int page(int cell) {

@@ -5,6 +5,7 @@ import static gavel.protocol.bid.IntRows.NONE;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Steps.Kind;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,25 @@ public final class LotHistory<E> {
      */
     public record Said<E>(
             E entry, Line line, Precedence date, boolean isWithdrawal, long mark, Scope scope, boolean isInABook) {}
+
+    /** The entries by their places, in rising {@link Precedence}. */
+    @FunctionalInterface
+    public interface Upwards<E> {
+        Said<E> apply(int at);
+
+        default E entry(int at) {
+            return apply(at).entry;
+        }
+
+        /** Each entry is asked for once in such a run, and seldom again. */
+        default List<Said<E>> run(int from, int to) {
+            List<Said<E>> run = new ArrayList<>(to - from);
+            for (int at = from; at < to; at++) {
+                run.add(apply(at));
+            }
+            return run;
+        }
+    }
 
     /** The lot's sweeping withdrawals and the key's books. */
     @FunctionalInterface
@@ -68,12 +87,12 @@ public final class LotHistory<E> {
         }
 
         public E entry() {
-            return history.upwards.apply(at).entry;
+            return history.upwards.entry(at);
         }
 
         /** Its own, or the one that it took from the bid below it. */
         public long mark() {
-            return named(MARK).map(Said::mark).orElse(Entries.NO_MARK);
+            return named(MARK).map(history.upwards::apply).map(Said::mark).orElse(Entries.NO_MARK);
         }
 
         public boolean hasLapsed() {
@@ -91,17 +110,17 @@ public final class LotHistory<E> {
 
         /** The entry below it on its line, unless something from elsewhere had ended that. */
         public Optional<E> replaces() {
-            return named(REPLACES).map(Said::entry);
+            return named(REPLACES).map(history.upwards::entry);
         }
 
         /** The entry for another line that ended this bid by its mark. */
         public Optional<E> endedBy() {
-            return named(ENDED_BY).map(Said::entry);
+            return named(ENDED_BY).map(history.upwards::entry);
         }
 
-        private Optional<Said<E>> named(int column) {
+        private Optional<Integer> named(int column) {
             int other = history.rows.get(at, column);
-            return other == NONE ? Optional.empty() : Optional.of(history.upwards.apply(other));
+            return other == NONE ? Optional.empty() : Optional.of(other);
         }
     }
 
@@ -124,7 +143,7 @@ public final class LotHistory<E> {
     private static final int OLDEST_BID = 8;
     private static final int NEWEST_BID = 9;
 
-    private final IntFunction<Said<E>> upwards;
+    private final Upwards<E> upwards;
     private final Sweeps<E> sweeps;
     private final boolean hasMarks;
     private final BiPredicate<E, E> binds;
@@ -147,7 +166,7 @@ public final class LotHistory<E> {
 
     private LotHistory(
             int count,
-            IntFunction<Said<E>> upwards,
+            Upwards<E> upwards,
             Sweeps<E> sweeps,
             boolean hasMarks,
             BiPredicate<E, E> binds,
@@ -181,23 +200,29 @@ public final class LotHistory<E> {
      */
     public static <E> Stream<Fate<E>> judge(
             int count,
-            IntFunction<Said<E>> upwards,
+            Upwards<E> upwards,
             Sweeps<E> sweeps,
             boolean hasMarks,
             BiPredicate<E, E> binds,
             long salt,
             PagedRows.Overflow overflow) {
         LotHistory<E> history = new LotHistory<>(count, upwards, sweeps, hasMarks, binds, overflow);
-        Firsts lines = new Firsts(count, at -> lineOf(upwards.apply(at)), salt, overflow);
-        Firsts marks = new Firsts(count, at -> markOf(upwards.apply(at)), salt, overflow);
+        Firsts lines = new Firsts(count, salt, overflow);
+        Firsts marks = new Firsts(count, salt, overflow);
         Said<E> lastSweep = sweeps.lastBefore(END);
-        for (int at = 0; at < count; at++) {
-            Said<E> said = upwards.apply(at);
-            history.rows.set(at, LINE, lines.of(at, lineOf(said)));
-            history.rows.set(at, MARK, said.mark == Entries.NO_MARK ? NONE : marks.of(at, markOf(said)));
-            history.take(at, said);
-            if (lastSweep != null && sweeps(lastSweep.date, said.date)) {
-                history.ended.set(at);
+        for (int from = 0; from < count; from += Cells.AT_ONCE) {
+            List<Said<E>> run = upwards.run(from, Math.min(count, from + Cells.AT_ONCE));
+            int[] itsLines = lines.of(from, run.size(), at -> lineOf(run.get(at)));
+            int[] itsMarks = marks.of(from, run.size(), at -> markOf(run.get(at)));
+            history.prefetch(itsLines, itsMarks);
+            for (int at = from; at < from + run.size(); at++) {
+                Said<E> said = run.get(at - from);
+                history.rows.set(at, LINE, itsLines[at - from]);
+                history.rows.set(at, MARK, said.mark == Entries.NO_MARK ? NONE : itsMarks[at - from]);
+                history.take(at, said);
+                if (lastSweep != null && sweeps(lastSweep.date, said.date)) {
+                    history.ended.set(at);
+                }
             }
         }
         return IntStream.range(0, count).mapToObj(at -> new Fate<>(history, at));
@@ -219,6 +244,12 @@ public final class LotHistory<E> {
 
     private static Digest markOf(Said<?> said) {
         return new Digest(said.mark, 0, 0, 0);
+    }
+
+    /** Brings into the cache the tops of these lines, and those of the lines where these marks have bids. */
+    private void prefetch(int[] lines, int[] marks) {
+        var _ = rows.column(steps.entries(rows.column(lines, TOP)), MARK);
+        var _ = steps.entries(rows.column(rows.column(rows.column(marks, OLDEST_BID), LINE), TOP));
     }
 
     private void take(int at, Said<E> said) {

@@ -76,6 +76,11 @@ public final class SlotTable {
         for (int i = 0; i < hashes.length; i++) {
             numbers[i] = cells.find(hashes[i], _ -> true);
         }
+        prefetch(numbers);
+    }
+
+    /** The rows with these numbers, of which some may be {@link #ABSENT}. */
+    public void prefetch(int[] numbers) {
         long sum = 0;
         for (int number : numbers) {
             sum += number == ABSENT ? 0 : rows.get(number, 0) + rows.get(number, lastColumn);

@@ -50,6 +50,11 @@ final class Steps {
         return rows.get(step, ENTRY);
     }
 
+    /** See {@link IntRows#column}. */
+    int[] entries(int[] steps) {
+        return rows.column(steps, ENTRY);
+    }
+
     int below(int step) {
         return rows.get(step, BELOW);
     }

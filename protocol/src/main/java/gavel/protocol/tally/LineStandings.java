@@ -21,11 +21,9 @@ final class LineStandings extends Standings {
         super(cut, auction, shard);
         this.lines = cut.lines();
         BitSet incomplete = cut.sets().close(this::hasAccount);
-        lines.putInOrder(incomplete);
-        cut.scopes()
-                .apply(
-                        slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot),
-                        LotHistory.hasMarks(auction.rules()));
+        boolean hasMarks = LotHistory.hasMarks(auction.rules());
+        lines.putInOrder(incomplete, slot -> cut.scopes().isJudgedWithItsLot(slot, hasMarks));
+        cut.scopes().apply(slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot), hasMarks);
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));

@@ -10,6 +10,7 @@ import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -57,8 +58,12 @@ final class Lines implements LineRules.Table {
         cells.prefetch(SlotTable.hashes(from, to, lines, register.salt()));
     }
 
-    /** Call it after the last {@link #add}. It takes the {@code absent} slots off their lines. */
-    void putInOrder(BitSet absent) {
+    /**
+     * Call it after the last {@link #add}. It takes the {@code absent} slots off their lines.
+     *
+     * @param isLeftAlone by a line's last slot, for a caller that will {@link #place} all of that line
+     */
+    void putInOrder(BitSet absent, IntPredicate isLeftAlone) {
         disordered.andNot(overridden);
         BitSet buried = (BitSet) absent.clone();
         // A set that the close has cut off is nearly always on top of its lines, which then need no sorting.
@@ -74,7 +79,7 @@ final class Lines implements LineRules.Table {
             }
         }
         buried.stream().map(this::lastOnLineOf).forEach(disordered::set);
-        disordered.stream().forEach(last -> {
+        disordered.stream().filter(isLeftAlone.negate()).forEach(last -> {
             int[] downwards = downFrom(last).filter(slot -> !absent.get(slot)).toArray();
             sortDownwards(downwards);
             for (int i = 0; i < downwards.length; i++) {

@@ -234,6 +234,11 @@ public final class Register {
         return new Precedence(revision(number), sets.tag(number), isWithdrawal(number), slot(number));
     }
 
+    /** See {@link Cells#prefetch}. */
+    void prefetch(int[] numbers) {
+        slots.prefetch(numbers);
+    }
+
     /** A batch that has the slot's entry, at {@link #index}. */
     public Entries entries(int number) {
         Copies.Copy copy = copies.get(number);

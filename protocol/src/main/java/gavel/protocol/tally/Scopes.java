@@ -15,8 +15,8 @@ import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -74,7 +74,12 @@ final class Scopes {
         }
     }
 
-    /** Call it once the lines are in order. */
+    /** Whether the slot is sorted and judged with all that its key has on its lot. Its line need not be in order then. */
+    boolean isJudgedWithItsLot(int slot, boolean hasMarks) {
+        return hasMarks && !keysWithSharedMarks.isEmpty() && keysWithSharedMarks.get(register.key(slot));
+    }
+
+    /** Call it once the other lines are in order. */
     void apply(IntPredicate isOnALine, boolean hasMarks) {
         if (hasMarks) {
             keys.or(keysWithSharedMarks);
@@ -89,17 +94,19 @@ final class Scopes {
         Lines lines = register.lines();
         for (int lot = 0; lot < register.lots(); lot++) {
             Map<Integer, SortedSweeps> ofLot = sweepsByKey(register.slots(lot).filter(sweeps::get));
-            IntStream allTops = register.slots(lot)
-                    .filter(slot -> !lines.isOverridden(slot) && keys.get(register.key(slot)) && isOnALine.test(slot));
-            byKey(allTops).forEach((key, tops) -> {
+            IntStream judged = register.slots(lot)
+                    .filter(slot -> isJudgedWithItsLot(slot, hasMarks)
+                            || (!lines.isOverridden(slot) && keys.get(register.key(slot))))
+                    .filter(isOnALine);
+            byKey(judged).forEach((key, slots) -> {
                 SortedSweeps books = booksByKey.getOrDefault(key, none);
                 Sweeps<Integer> swept = books.and(ofLot.getOrDefault(key, none));
                 if (hasMarks && keysWithSharedMarks.get(key)) {
-                    int[] downwards = tops.build().flatMap(lines::downFrom).toArray();
+                    int[] downwards = slots.build().toArray();
                     lines.sortDownwards(downwards);
                     judge(downwards, books, swept, hasMarks, true);
                 } else {
-                    tops.build().forEach(top -> {
+                    slots.build().forEach(top -> {
                         int[] downwards = lines.downFrom(top).toArray();
                         judge(
                                 downwards,
@@ -135,17 +142,33 @@ final class Scopes {
     /** @param needsMarks false for one line with no condition. The slots' rows, which are far from the cache, are then left unread */
     private void judge(
             int[] downwards, SortedSweeps books, Sweeps<Integer> swept, boolean hasMarks, boolean needsMarks) {
-        IntFunction<Said<Integer>> upwards = at -> {
-            int slot = downwards[downwards.length - 1 - at];
-            Precedence date = register.sets().date(slot);
-            return new Said<>(
-                    slot,
-                    needsMarks ? register.line(slot) : Line.FIRST,
-                    date,
-                    register.isWithdrawal(slot),
-                    needsMarks ? register.mark(slot) : Entries.NO_MARK,
-                    scope(slot),
-                    needsMarks && books.has(date));
+        LotHistory.Upwards<Integer> upwards = new LotHistory.Upwards<>() {
+            @Override
+            public Integer entry(int at) {
+                return downwards[downwards.length - 1 - at];
+            }
+
+            @Override
+            public List<Said<Integer>> run(int from, int to) {
+                if (needsMarks) {
+                    register.prefetch(Arrays.copyOfRange(downwards, downwards.length - to, downwards.length - from));
+                }
+                return LotHistory.Upwards.super.run(from, to);
+            }
+
+            @Override
+            public Said<Integer> apply(int at) {
+                int slot = entry(at);
+                Precedence date = register.sets().date(slot);
+                return new Said<>(
+                        slot,
+                        needsMarks ? register.line(slot) : Line.FIRST,
+                        date,
+                        register.isWithdrawal(slot),
+                        needsMarks ? register.mark(slot) : Entries.NO_MARK,
+                        scope(slot),
+                        needsMarks && books.has(date));
+            }
         };
         LotHistory.judge(downwards.length, upwards, swept, hasMarks, (_, _) -> true, register.salt(), overflow)
                 .forEach(fate ->

@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The room bounds how many entries an account or a liar has in a cut, so each must cost about the same however many there are. A
@@ -63,6 +65,22 @@ class FloodCostTest {
         }
     }
 
+    /** It has one thread, and only the room bounds it. */
+    @Test
+    @ExpectedToFail(
+            value = "a key's marks on a lot are judged after the close, in one job",
+            withExceptions = AssertionError.class)
+    void theJobThatJudgesTheCutDoesNotGrowWithOneAccountsMarks() throws ReflectiveOperationException {
+        var _ = stepsToJudge(FEW);
+
+        assertThat(stepsToJudge(MANY)).isLessThan(stepsToJudge(FEW) * (MANY / FEW) / 2);
+    }
+
+    private static long stepsToJudge(int entries) throws ReflectiveOperationException {
+        String shape = Shape.ONE_MARK_FROM_LINE_TO_LINE.name();
+        return COUNTER.steps(Day.class, "judged", shape, entries) - COUNTER.steps(Day.class, "filed", shape, entries);
+    }
+
     private static long stepsForEach(String lot, Shape shape, int entries) throws ReflectiveOperationException {
         return COUNTER.steps(Day.class, lot, shape.name(), entries) / entries;
     }
@@ -86,6 +104,14 @@ class FloodCostTest {
 
         static void divisible(String shape, int entries) {
             run(DIVISIBLE, flood(Shape.valueOf(shape), entries), 1);
+        }
+
+        static Register filed(String shape, int entries) {
+            return new Register(1, 7).add(flood(Shape.valueOf(shape), entries).batches(WHOLE.auction.id()));
+        }
+
+        static Standings judged(String shape, int entries) {
+            return Standings.of(filed(shape, entries), WHOLE.auction, 0);
         }
 
         private static void run(MadeUpDay day, Flood flood, int mw) {

@@ -121,7 +121,7 @@ class MarkRulesTest {
         Flood flood = flood(entries);
         Register register = new Register(1, 7).add(flood.batches(Digest.ZERO));
         Lines lines = register.lines();
-        lines.putInOrder(register.sets().close(_ -> true));
+        lines.putInOrder(register.sets().close(_ -> true), _ -> false);
         register.scopes().apply(_ -> true, hasMarks);
         List<Integer> slots = flood.slots().stream().map(register::find).toList();
         return slots.subList(0, entries.size()).stream()

@@ -58,7 +58,7 @@ class RegisterSizeTest {
                                 false,
                                 true,
                                 MadeUpDay.slot(random))));
-        register.lines().putInOrder(register.sets().close(_ -> true));
+        register.lines().putInOrder(register.sets().close(_ -> true), _ -> false);
         assertThat(register.lines().overridden()).hasSize(ENTRIES / 2);
         assertThat(objectsIn(register)).isLessThan(ENTRIES / 10);
     }

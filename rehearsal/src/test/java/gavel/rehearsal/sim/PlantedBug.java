@@ -497,7 +497,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "boolean verified = entries.isCommit(index) || checked"),
             bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.tally.LineStandings", "putInOrder(incomplete)", "putInOrder(new BitSet())"),
+                    .in("protocol.tally.LineStandings", "putInOrder(incomplete,", "putInOrder(new BitSet(),"),
             bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),
