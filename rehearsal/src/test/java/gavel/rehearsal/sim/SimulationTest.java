@@ -42,6 +42,12 @@ class SimulationTest {
     }
 
     @Test
+    void aBidThatALiarPutsInTheWrongShardStaysSealed() {
+        assertThat(Simulation.run(1_044).violation()).isEmpty();
+        assertThat(Simulation.run(1_162).violation()).isEmpty();
+    }
+
+    @Test
     void aSeedReplaysByteForByteWhetherOrNotItIsTraced() {
         for (long seed = 2; seed <= 5; seed++) {
             List<String> trace = new ArrayList<>();

@@ -123,7 +123,7 @@ public final class AuctionWatch {
 
     /** Only once it is closed. */
     boolean isBarred(Bid bid) {
-        return model().isBarred(bid);
+        return bid.signed() && model().hasBarredKey(bid);
     }
 
     /** It need not be one that the sale was made with. */

@@ -30,6 +30,7 @@ final class Books {
             Map<VerifyingKey, String> accounts,
             Map<VerifyingKey, Status> bars,
             Map<String, Long> funds,
+            Set<String> enrolledByFirstCut,
             Set<Integer> withdrawnLots) {}
 
     /** An unsettled auction's keys. */
@@ -55,6 +56,7 @@ final class Books {
     /** The close of each auction that has a cut. One that is cancelled opens nothing, so its cuts stop counting. */
     private final Map<Digest, Long> closesWithACut = new HashMap<>();
 
+    private final Map<Digest, Set<String>> enrolledByFirstCut = new HashMap<>();
     private final Set<Digest> closed = new HashSet<>();
     private final List<Payout> payouts = new ArrayList<>();
 
@@ -155,6 +157,7 @@ final class Books {
     }
 
     void cut(Digest auction) {
+        enrolledByFirstCut.putIfAbsent(auction, Set.copyOf(keys.keySet()));
         closesWithACut.put(
                 auction, Objects.requireNonNull(unsettled.get(auction)).closeNs());
     }
@@ -181,7 +184,7 @@ final class Books {
                         funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
         Listed listed = Objects.requireNonNull(unsettled.get(auction));
         return new Admitted(
-                Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds, Set.copyOf(listed.withdrawnLots()));
+                Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds, Objects.requireNonNull(enrolledByFirstCut.get(auction)), Set.copyOf(listed.withdrawnLots()));
     }
 
     void charge(String account, long cents) {

@@ -33,6 +33,7 @@ final class NaiveTally {
 
     private final Cluster cluster;
     private final Listing listing;
+    private final Edition rules;
     private final NaiveMarket market;
     private final NaiveSets sets;
     private final Books.Admitted admitted;
@@ -49,6 +50,7 @@ final class NaiveTally {
     NaiveTally(Cluster cluster, Sale sale, Edition rules, Books.Admitted admitted, List<Copy> cut) {
         this.cluster = cluster;
         this.listing = sale.listing();
+        this.rules = rules;
         this.market = new NaiveMarket(listing, cluster.shards());
         this.admitted = admitted;
         this.fundsLeft = new HashMap<>(admitted.funds());
@@ -113,9 +115,14 @@ final class NaiveTally {
         return isWellSigned(bid) && admitted.bars().containsKey(bid.entry().key(0));
     }
 
-    /** The same whatever its shard and signature. */
+    /** The same whatever its signature. From 5.0.0 on, a key is also barred outside its account's shard. */
     boolean hasBarredKey(Bid bid) {
-        return admitted.bars().containsKey(bid.entry().key(0));
+        String account = admitted.accounts().get(bid.entry().key(0));
+        return admitted.bars().containsKey(bid.entry().key(0))
+                || (rules.has(Edition.V5)
+                        && account != null
+                        && admitted.enrolledByFirstCut().contains(account)
+                        && cluster.shardOf(account) != bid.shard());
     }
 
     NaiveLots history() {
