@@ -15,7 +15,7 @@ On 3b12999e [a validator ran out of memory](bugs/one-account-fills-heap-at-the-c
 | full collections | 0 | 0 |
 
 So the heap holds, and the time is barely kept. `Scopes.apply` runs on one thread, at 2 to 4 µs for each entry that it judges. By that rate, an account that also sent its 2,500,000 changes would pass 30 s, and so would two such accounts.
-Neither was run. On cores that other work had filled, at a load of 170 to 240, the same day settled after 99 s. Judging lots side by side, or before the close, has not been tried.
+Neither was run. On cores that other work had filled, at a load of 170 to 240, the same day settled after 99 s. [The judging has since been shortened](bugs/one-accounts-marks-delay-the-result.md).
 
 ## A full shard in eight auctions
 
