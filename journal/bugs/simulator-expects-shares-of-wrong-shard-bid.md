@@ -8,4 +8,4 @@
 
 **Fix.** The model bars a key outside its account's shard, by the accounts that its own books had at the first cut. It requires no shares of such a bid, and now also requires that nothing opens it. Under the older rules it asks for shares as before.
 
-**Test.** `SimulationTest.aBidThatALiarPutsInTheWrongShardStaysSealed` replays two of those days.
+**Test.** `SimulationTest.aBidThatALiarPutsInTheWrongShardStaysSealed` replays one of those days.

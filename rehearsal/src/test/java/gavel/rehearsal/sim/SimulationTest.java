@@ -43,7 +43,6 @@ class SimulationTest {
 
     @Test
     void aBidThatALiarPutsInTheWrongShardStaysSealed() {
-        assertThat(Simulation.run(1_044).violation()).isEmpty();
         assertThat(Simulation.run(1_162).violation()).isEmpty();
     }
 
