@@ -184,7 +184,11 @@ final class Books {
                         funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
         Listed listed = Objects.requireNonNull(unsettled.get(auction));
         return new Admitted(
-                Map.copyOf(listed.accounts()), Map.copyOf(listed.bars()), funds, Objects.requireNonNull(enrolledByFirstCut.get(auction)), Set.copyOf(listed.withdrawnLots()));
+                Map.copyOf(listed.accounts()),
+                Map.copyOf(listed.bars()),
+                funds,
+                Objects.requireNonNull(enrolledByFirstCut.get(auction)),
+                Set.copyOf(listed.withdrawnLots()));
     }
 
     void charge(String account, long cents) {
