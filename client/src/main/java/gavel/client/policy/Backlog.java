@@ -73,7 +73,12 @@ final class Backlog {
      */
     boolean isInItsTurn(long turn, long startNs, long marginNs) {
         Map.Entry<Long, Waiter> oldest = waiting.firstEntry();
-        return oldest != null && oldest.getKey() < turn && oldest.getValue().isHeld() && servedNs - startNs < marginNs;
+        return oldest != null && oldest.getKey() < turn && oldest.getValue().isHeld() && !hasServed(startNs + marginNs);
+    }
+
+    /** Whether a request that was sent then, or later, has a receipt. */
+    boolean hasServed(long sentNs) {
+        return servedNs - sentNs >= 0;
     }
 
     /** A request that was sent then has got in. The others try once the rest of that answer has been heard. */

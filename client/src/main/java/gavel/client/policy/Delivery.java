@@ -293,7 +293,8 @@ public final class Delivery {
             lookout.noticed = true;
             return;
         }
-        attempt.route.blame(Grade.BUSY, transport.monotonicNs());
+        // One that only admits to being slow must not rank behind one that sits on bids.
+        attempt.route.blame(attempt.choosy ? Grade.SLOW : Grade.BUSY, transport.monotonicNs());
         if (attempts.busy.has(validator)) {
             attempts.tried = attempts.tried.with(validator);
             if (!examined) {

@@ -79,7 +79,7 @@ final class Waiter {
                         && !routes.backlog.isInItsTurn(turn, delivery.startNs, troubleNs()))) {
             delivery.send(
                     1,
-                    holders > 0 ? delivery.ageNs() / 2 : 0,
+                    holders == 0 ? 0 : isPassed() ? delivery.ageNs() : delivery.ageNs() / 2,
                     route -> cornered ? !route.isLinked() : mayDial || route.isLinked());
             delivery.takeAPlace();
         }
@@ -122,7 +122,10 @@ final class Waiter {
     /** Another of the client's bids has a receipt. */
     void wake() {
         long nowNs = transport.monotonicNs();
-        if (!woken && (attempts.isStranded(nowNs) || (!isInOutage() && nowNs - askedNs > routes.trustNs()))) {
+        if (!woken
+                && (attempts.isStranded(nowNs)
+                        || isPassed()
+                        || (!isInOutage() && nowNs - askedNs > routes.trustNs()))) {
             woken = true;
             delivery.sendOne();
         }
@@ -143,6 +146,11 @@ final class Waiter {
             }
         }
         return Long.MAX_VALUE;
+    }
+
+    /** Whether a request has got in that was sent well after the last one that a validator took. All that hold it may be liars. */
+    private boolean isPassed() {
+        return attempts.flying.stream().allMatch(attempt -> routes.backlog.hasServed(attempt.sentNs + troubleNs()));
     }
 
     /** Longer than a few dead or dishonest validators can hold a bid. */
