@@ -15,7 +15,7 @@
 **Wrong guesses.** Neither the NAT nor the validators' queues had a part in the traced waits.
 
 **After the fix,** four runs of that day on four cores missed no bid. Their rush waits were 1.1 to 3.1 s. The machine's load varied, and none of them was as starved as the run that missed bids.
-Two later runs, on cores that other work also filled, still failed, with 8 and 27 missed bids. [The leads](../leads.md) have what is known of those.
+Two later runs, on cores that other work also filled, still failed, with 8 and 27 missed bids. [Those had further causes](sitter-in-a-slow-cluster.md).
 
 **Cost.** A client with no receipts at all dials sooner, up to n - q + 1 holders. When a copy gets in, older bids that are held send one too, which only a quicker validator takes.
 
