@@ -322,13 +322,21 @@ public final class Refill {
         end(current);
     }
 
-    /** A peer on 4.0.0 has no such rows, and would not say so. */
     private void seekWinners() {
-        if (!unsought.isEmpty() && log.ledger().rules() != Edition.V4) {
+        if (!unsought.isEmpty() && arePeersUpgraded()) {
             unsought.forEach(copier::seekWinners);
             unsought.clear();
             seeking = true;
         }
+    }
+
+    /** A peer on 4.0.0 has no such rows, and would not say so. A cluster that has handed over keeps its rules for good. */
+    private boolean arePeersUpgraded() {
+        return log.ledger().rules() != Edition.V4
+                || (self.active()
+                        && self.shardPeers().stream()
+                                .filter(peer -> self.liveness().alive(peer.validator()))
+                                .allMatch(peer -> self.host().knows(peer, Edition.V5)));
     }
 
     private void end(Turn current) {

@@ -14,6 +14,7 @@ import gavel.core.message.ResultMessage;
 import gavel.core.opening.Opening;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
+import gavel.protocol.Edition;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.OrderMemory;
 import gavel.protocol.ledger.Snapshot;
@@ -27,20 +28,22 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whose word makes a process leave a settled auction to the archives. Six may lie, and nobody gives anything. */
 class RefillTest {
-    private static final TestCluster KEYS = TestCluster.of(21, 14, 1);
     private static final Digest AUCTION = new Digest(1, 2, 3, 4);
     private static final int TICK_MS = 200;
 
     private final ManualHost host = new ManualHost();
+    private TestCluster keys = TestCluster.of(21, 14, 1);
     private Refill refill;
     private boolean othersHaveLostIt = true;
 
     @BeforeEach
     void startAfterASettlement() {
-        Self self = KEYS.self(21, host);
+        Self self = keys.self(21, host);
         ControlLog log = new ControlLog(self, () -> 0, () -> {});
         log.ledger()
                 .restore(new Snapshot(
@@ -60,7 +63,7 @@ class RefillTest {
         self.activate();
         refill = new Refill(
                 self,
-                KEYS.shares().getLast(),
+                keys.shares().getLast(),
                 log,
                 new ResultCopier(self, new Results(self)),
                 _ -> false,
@@ -120,7 +123,7 @@ class RefillTest {
     @Test
     void winnersThatNoPeerHasAreGivenUpWithoutAWaitForEach() {
         storeADivisibleLotsResult();
-        Self self = KEYS.self(21, host);
+        Self self = keys.self(21, host);
         ResultCopier copier = new ResultCopier(self, new Results(self));
         copier.want(AUCTION);
         copier.forgoRows(AUCTION);
@@ -134,8 +137,12 @@ class RefillTest {
         assertThat(copier.isIdle()).isTrue();
     }
 
-    @Test
-    void aRestartDoesNotEndTheSearchForThem() {
+    /** A cluster that has handed over keeps its rules for good, whatever release its processes run. */
+    @ParameterizedTest
+    @EnumSource
+    void aRestartDoesNotEndTheSearchForThem(Edition rules) {
+        keys = TestCluster.of(21, 14, 1, rules);
+        startAfterASettlement();
         storeADivisibleLotsResult();
         runWhileTheySayArchived(13, 1);
         assertThat(isLeftToArchives()).isTrue();
