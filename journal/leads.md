@@ -15,8 +15,3 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 - After a book, withdrawing an already withdrawn step by its old slot may use another line if its price was unchanged.
 - A desk's change that a new listing's range holds back may later be sent unasked. `Command.send` also turns to a new listing before it checks `onlyAmountsStopIt`.
 - 4.0.0's numbered rows may carry into a new listing without marks, where a later file could double them.
-
-**Operators**
-
-- On four cores that other work fills, `RehearsalTest.validatorsThatSitOnBidsAndAForgetfulNatCostNoBid` still fails. With a median wait of 2 s, one account's six bids from 5 to 7 s before the close missed while its later ones counted.
-  A sitter may have held them, since a held bid's copies go only to a validator that is quick.
