@@ -14,6 +14,7 @@ import {
   NEW_AMOUNTS,
   NEW_BIDS,
   press,
+  replace,
   row,
   see,
   type,
@@ -157,6 +158,31 @@ test("an open desk shows within seconds what another machine does, in its dialog
   await press(desk, "Withdraw");
   await press(desk, "Withdraw 1 bid");
   await see(desk, "The withdrawal of 1,210.00 on north");
+});
+
+test("a dialog does not override a change that its table has yet to show", async () => {
+  const { auction, desk } = await deskWith("unseen", "north,1500");
+  await change(desk, "north");
+  await desk.getByLabel("New amount").fill("1600");
+  await desk.route(/\/bids\?/, () => {});
+  await market.bid("hydro", auction, "replace", "north", "1100");
+  await press(desk, "Replace");
+  await button(desk, "Preview those left out").waitFor();
+  assert.deepEqual(await standing(auction), ["north 1100.00"]);
+});
+
+test("a change that was stopped is reported even if the next one comes before its preview", async () => {
+  const { auction, desk } = await deskWith("outrun", "north,1500", "south,1500");
+  const asked = new Promise<() => Promise<void>>((resolve) => {
+    void desk.route("**/plan", (route) => resolve(() => route.continue()));
+  });
+  await replace(desk, "north", "15");
+  const answer = await asked;
+  await replace(desk, "south", "1400");
+  await row(desk, "south", "1,400.00", "Sealed").waitFor();
+  await answer();
+  await see(desk, /Nothing was sent or stored.*north/s);
+  assert.deepEqual(await standing(auction), ["north 1500.00", "south 1400.00"]);
 });
 
 test("an open desk shows within seconds that the exchange has withdrawn a lot", async () => {

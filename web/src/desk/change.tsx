@@ -30,9 +30,12 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
   const movedOn = ({ state }: OwnBid) => state === "excluded";
   const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other) || movedOn(other)));
   const meant = pending(bid) ?? bid;
-  const isAsShown = onLot.some(
+  const same = onLot.find(
     (now) => now.line === bid.line && now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant),
   );
+  const isAsShown = same !== undefined;
+  // The table is some seconds old, so the desk checks too.
+  const pin = same?.state === "acknowledged" && !same.change ? { ifLatest: same.slot } : {};
   const give = (form: Form) => {
     (isAsShown ? onSend : onPreview)(form);
     dialog.current?.close();
@@ -44,7 +47,7 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
         autocomplete="off"
         onSubmit={(event) => {
           event.preventDefault();
-          give({ kind: "replace", rows: [{ ...name, ...fieldsOf(event.currentTarget) }] });
+          give({ kind: "replace", rows: [{ ...name, ...fieldsOf(event.currentTarget), ...pin }] });
         }}
       >
         <h2 id="change">

@@ -13,6 +13,8 @@ export interface Sent {
   form: Form;
   progress?: Progress;
   answer?: { outcome: Outcome; atMs: number };
+  /** Why nothing was sent, if a later instruction has taken the place of its preview. */
+  mistake?: Declined;
 }
 
 /** The rows go as the trader gave them, and the library holds them to what the preview showed. */
@@ -44,9 +46,9 @@ export function useInstructions(auction: Auction, onChange: () => void) {
     setFailure(undefined);
   };
 
-  const forgetAnswered = () => setSent((all) => all.filter(({ answer }) => !answer));
+  const forgetAnswered = () => setSent((all) => all.filter(({ answer, mistake }) => !answer && !mistake));
 
-  /** Any preview that is shown stays until the new one comes. */
+  /** Any preview that is shown stays until the new one comes. It returns false if a later one was asked for meanwhile. */
   const revise = async (asked: Form | Promise<Form>, overrides = false) => {
     const turn = ++latest.current;
     setChecking(true);
@@ -56,13 +58,16 @@ export function useInstructions(auction: Auction, onChange: () => void) {
       if (turn === latest.current) {
         setDraft({ form, plan, overrides });
         setChecking(false);
+        return true;
       }
     } catch (error) {
       if (turn === latest.current) {
         cancel();
         setFailure(error);
+        return true;
       }
     }
+    return false;
   };
 
   const preview = (asked: Form | Promise<Form>, overrides = false) => {
@@ -94,7 +99,9 @@ export function useInstructions(auction: Auction, onChange: () => void) {
       const isMistake = error instanceof Declined && error.why === "mistake";
       if (isMistake) {
         // A program that keeps changing one bid must not hold a book up for ever.
-        void revise({ ...(previewed?.form ?? form), allow: [] }, form.kind === "book" || previewed?.overrides);
+        void revise({ ...(previewed?.form ?? form), allow: [] }, form.kind === "book" || previewed?.overrides).then(
+          (isShown) => isShown || setSent((all) => [...all, { form, mistake: error }]),
+        );
       }
       if (!isMistake || previewed) {
         setFailure(error);

@@ -94,7 +94,10 @@ interface Props {
   onOverride(form: Form): void;
 }
 
-export function Report({ auction, sent: { form, progress, answer }, statement, onOverride }: Props) {
+export function Report({ auction, sent: { form, progress, answer, mistake }, statement, onOverride }: Props) {
+  if (mistake) {
+    return <Failure error={mistake} />;
+  }
   if (!answer) {
     const { done = 0, total = 0 } = progress ?? {};
     return (
