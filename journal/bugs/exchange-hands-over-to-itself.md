@@ -12,6 +12,9 @@ Until then the order waits as an early cut does, and holds up no other. The ledg
 
 An overlap of the two rosters would not do, since a roster can name an identity without its holder. Nor would the share file's name, which has only 48 bits of the id.
 
+**A hole in the first fix.** It looked only for the present form of the order, on the wrong guess that the form of 1.2.0 was retired. The same tester read the amounts again through that one. Validators now ask
+the code by which clients follow. The tester also suspected a cancellation and a handover in one block, but an order has a block to itself.
+
 **Cost.** One new command, which is needed if fewer than 14 members stay with their key folders. A validator that still runs 4.0.0 votes for any handover.
 
 **Tests.** `SuccessorVotesTest` and `UnacceptedSuccessorTest`.

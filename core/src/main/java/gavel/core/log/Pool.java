@@ -8,6 +8,7 @@ import gavel.core.message.LogMessage;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -143,9 +144,19 @@ final class Pool {
     boolean mustWait(Command command) {
         return ledger.mustWait(command)
                 || (command instanceof Order order
-                        && order.instruction() instanceof Instruction.HandOver(var roster, var key)
-                        && ledger.judge(order) instanceof Outcome.Applied
-                        && !self.host().acceptsSuccessor(new Cluster(roster, key).id()));
+                        && successorIn(order)
+                                .filter(next -> !self.host().acceptsSuccessor(next.id()))
+                                .isPresent());
+    }
+
+    /** Only what names a successor is judged here, since a large order takes long. */
+    private Optional<Cluster> successorIn(Order order) {
+        try {
+            return HandoverProof.named(order.instruction()).filter(_ -> ledger.judge(order) instanceof Outcome.Applied);
+        } catch (IllegalArgumentException _) {
+            // Its key does not fit its roster, so the ledger refuses it.
+            return Optional.empty();
+        }
     }
 
     void onSubmit(Peer from, Command command) {

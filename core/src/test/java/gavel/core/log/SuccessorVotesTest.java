@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.LogNet;
 import gavel.core.TestCluster;
+import gavel.protocol.Cluster;
+import gavel.protocol.Roster;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +34,30 @@ class SuccessorVotesTest {
 
         acceptUpTo(5);
         net.msUntilHeight(2);
+        assertThat(net.logs())
+                .allSatisfy(log -> assertThat(log.ledger().successor()).isPresent());
+    }
+
+    @Test
+    void soDoesOneInTheOldFormOfTheOrder() {
+        acceptUpTo(4);
+        Cluster next = market.next(1).cluster;
+        Roster roster = next.roster();
+        give(new Instruction.HandOverV1(
+                new Instruction.RosterV1(
+                        roster.name(),
+                        roster.epoch(),
+                        roster.threshold(),
+                        roster.shards(),
+                        roster.exchange(),
+                        roster.members()),
+                next.key()));
+        net.runMs(5000);
+        assertThat(net.logs())
+                .allSatisfy(log -> assertThat(log.ledger().successor()).isEmpty());
+
+        acceptUpTo(5);
+        net.msUntilHeight(1);
         assertThat(net.logs())
                 .allSatisfy(log -> assertThat(log.ledger().successor()).isPresent());
     }

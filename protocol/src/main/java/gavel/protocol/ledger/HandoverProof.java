@@ -21,7 +21,8 @@ public record HandoverProof(Block block) {
                         new IllegalArgumentException("no quorum of cluster " + from.id() + " signed this handover"));
     }
 
-    private static Optional<Cluster> named(Instruction instruction) {
+    /** The cluster that clients would follow if this took effect. */
+    public static Optional<Cluster> named(Instruction instruction) {
         return switch (instruction) {
             case Instruction.HandOver it -> Optional.of(new Cluster(it.roster(), it.key()));
             case Instruction.HandOverV1 it ->
