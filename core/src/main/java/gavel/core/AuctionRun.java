@@ -212,6 +212,7 @@ final class AuctionRun {
 
     private Tallying newTallying() {
         return new Tallying(
-                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), advancing::request);
+                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), advancing::request)
+                .leavingOut(account -> shared.committedCents().applyAsLong(auction, account));
     }
 }

@@ -34,6 +34,8 @@ public abstract class Standings {
     private final int shard;
     private final int[] accountsByKey;
 
+    private IntToLongFunction heldElsewhere = _ -> 0;
+
     /** For each slot, a {@link Standing}'s ordinal. */
     private final byte[] standings;
 
@@ -101,7 +103,13 @@ public abstract class Standings {
 
     /** Of the account with one of the {@link #accountKeys}. */
     protected final long fundsCents(int key) {
-        return bidders.fundsCents(accountsByKey[key]);
+        return Math.max(0, bidders.fundsCents(accountsByKey[key]) - heldElsewhere.applyAsLong(accountsByKey[key]));
+    }
+
+    /** A credit limit then leaves out what each account holds in other auctions. */
+    public final Standings leavingOut(IntToLongFunction heldCents) {
+        heldElsewhere = heldCents;
+        return this;
     }
 
     final Register register() {
