@@ -212,7 +212,6 @@ final class AuctionRun {
 
     private Tallying newTallying() {
         return new Tallying(
-                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), advancing::request)
-                .leavingOut(account -> shared.committedCents().applyAsLong(auction, account));
+                self, auction, lanes.firm(), opening::opened, shared.results(), shared.submit(), advancing::request);
     }
 }

@@ -51,8 +51,6 @@ final class Revealing {
 
     private int filedEntries;
 
-    java.util.function.IntToLongFunction heldElsewhere = _ -> 0;
-
     /** Absent while a job has it, and for good once the cut is being ranked. */
     private @Nullable Register register;
 
@@ -147,8 +145,7 @@ final class Revealing {
         self.closeTimes().reach(auction.listing(), Step.BATCHES);
         Register usable = forgetRestamped(taken);
         List<CheckedBatch> batches = takeUnfiled();
-        long[] held = IntStream.range(0, auction.bidders().count()).mapToLong(heldElsewhere).toArray();
-        work(() -> new Paging(Standings.of(usable.add(batches), auction, self.shard()).leavingOut(it -> held[it])), this::hash);
+        work(() -> new Paging(Standings.of(usable.add(batches), auction, self.shard())), this::hash);
     }
 
     /** In short jobs that yield to the opening, whose steps wait on one another, until only this is left. */

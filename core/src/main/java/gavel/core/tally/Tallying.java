@@ -130,11 +130,6 @@ public final class Tallying {
         });
     }
 
-    public Tallying leavingOut(java.util.function.IntToLongFunction heldCents) {
-        revealing.heldElsewhere = heldCents;
-        return this;
-    }
-
     public void advance() {
         if (stopped) {
             return;

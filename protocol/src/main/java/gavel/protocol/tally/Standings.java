@@ -34,8 +34,6 @@ public abstract class Standings {
     private final int shard;
     private final int[] accountsByKey;
 
-    private IntToLongFunction heldElsewhere = _ -> 0;
-
     /** For each slot, a {@link Standing}'s ordinal. */
     private final byte[] standings;
 
@@ -103,13 +101,7 @@ public abstract class Standings {
 
     /** Of the account with one of the {@link #accountKeys}. */
     protected final long fundsCents(int key) {
-        return Math.max(0, bidders.fundsCents(accountsByKey[key]) - heldElsewhere.applyAsLong(accountsByKey[key]));
-    }
-
-    /** A credit limit then leaves out what each account holds in other auctions. */
-    public final Standings leavingOut(IntToLongFunction heldCents) {
-        heldElsewhere = heldCents;
-        return this;
+        return bidders.fundsCents(accountsByKey[key]);
     }
 
     final Register register() {
