@@ -200,6 +200,7 @@ final class AuctionRun {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.setShared(opening.sharedByOwner());
+            lanes.setHeads(shared.heap().headsAround(this));
 
             lanes.round();
         }
