@@ -200,7 +200,6 @@ final class AuctionRun {
             closing.tick();
             opening.prepareAtMost(shared.heap().chunksToPrepare(this));
             lanes.setShared(opening.sharedByOwner());
-            lanes.setHeads(shared.heap().headsAround(this));
 
             lanes.round();
         }

@@ -131,15 +131,6 @@ final class HeapBudget {
         };
     }
 
-    /** This validator's heads in the auctions that are opened within one deadline of this one. */
-    int headsAround(AuctionRun run) {
-        return runs.stream()
-                .filter(other -> !other.isSettled()
-                        && Math.abs(other.auction().listing().closeNs() - run.auction().listing().closeNs()) < 30_000_000_000L)
-                .mapToInt(other -> other.opening().ownHeads())
-                .sum();
-    }
-
     /** The memory for work ahead of an opening goes to the auctions that close next. */
     int chunksToPrepare(AuctionRun run) {
         LongSummaryStatistics notLater = runs.stream()

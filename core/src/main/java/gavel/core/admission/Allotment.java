@@ -39,7 +39,6 @@ public final class Allotment {
     private Census census = new Census(0);
     private long censusUses;
     private boolean stopped;
-    private boolean isOutOfHeads;
 
     /**
      * @param committedCents how much of an account's funds in this auction its deposits in all unsettled ones need
@@ -69,21 +68,6 @@ public final class Allotment {
         this.lease = room.new Lease();
     }
 
-    public void setOutOfHeads(boolean isOut) {
-        isOutOfHeads = isOut;
-    }
-
-    /** An account's first bids cannot have links, and an allowance's room is promised. */
-    private Optional<Reason> objectionToHead(Entries entry, Room.Need need, Room.Supply supply) {
-        return Optional.of(Reason.NO_ROOM)
-                .filter(_ -> isOutOfHeads
-                        && need.kind() == Book.Kind.BID
-                        && !entry.isMember(0)
-                        && !entry.hasLink(0)
-                        && book.get().bidCount(need.key()) >= 16
-                        && !lease.isForAllowance(need, supply));
-    }
-
     /** The auction leaves memory, and others may have its room. */
     public void stop() {
         stopped = true;
@@ -100,7 +84,7 @@ public final class Allotment {
         Book.Effect effect = book.get().effect(slot, entry, 0);
         Room.Need need = need(account, entry, slot, effect, index);
         Room.Supply supply = supply(index);
-        Optional<Reason> refusal = objection(account, effect, need, supply).or(() -> objectionToHead(entry, need, supply));
+        Optional<Reason> refusal = objection(account, effect, need, supply);
         if (refusal.equals(Optional.of(Reason.BUSY))) {
             book.get().weigh(slot, entry);
             onWalk.run();

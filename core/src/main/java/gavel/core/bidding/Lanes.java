@@ -321,12 +321,6 @@ public final class Lanes {
         }
     }
 
-    /** A key costs three fifths of a share, and only a chunk's witnesses check it. */
-    public void setHeads(int ownHeads) {
-        long most = 5L * ShardLimits.openableInTimePerOwner(self) * self.cluster().quorum() / (3L * self.cluster().overlap());
-        allotment.setOutOfHeads(ownHeads > most);
-    }
-
     public int unshared(int owner) {
         return replica.unshared(owner);
     }

@@ -270,10 +270,6 @@ public final class Opening {
         return sharedCounts.update(parts.chunks().sharedByOwner());
     }
 
-    public int ownHeads() {
-        return parts.finder().heads().countOf(parts.self().validator());
-    }
-
     public void stop() {
         stopped = true;
         parts.jobs().stop();

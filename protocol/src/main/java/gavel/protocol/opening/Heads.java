@@ -27,14 +27,6 @@ public final class Heads {
         return lanes.getOrDefault(lane, EMPTY).length();
     }
 
-    /** How many heads one validator's lanes have. */
-    public int countOf(int owner) {
-        return lanes.entrySet().stream()
-                .filter(lane -> lane.getKey().owner() == owner)
-                .mapToInt(lane -> lane.getValue().length() - lane.getValue().needless().cardinality())
-                .sum();
-    }
-
     /** The chunk's positions that are no heads. */
     public Places needless(ChunkId id) {
         return Places.of(lane(id).needless().get(id.start(), id.end()));
