@@ -20,7 +20,7 @@ public record KeptRoom(int limit, int validators, int quorum) {
     }
 
     int forWithdrawalOf(int bids) {
-        return ShardLimits.withdrawalsPerOwner(bids, quorum) * (1 + Room.FOR_A_BATCH) + Room.FOR_A_BATCH;
+        return ShardLimits.withdrawalsPerOwner(bids, quorum) + Room.FOR_A_BATCH;
     }
 
     Room.Supply supply(int free, EntryAllowances.Total all, int accounts) {
