@@ -231,6 +231,8 @@ public final class Lanes {
             return;
         }
         ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
+        inbox.drain();
+        stalled.checkCertified();
         admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
     }
 
