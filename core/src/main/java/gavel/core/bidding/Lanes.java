@@ -231,8 +231,6 @@ public final class Lanes {
             return;
         }
         ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
-        inbox.drain();
-        stalled.checkCertified();
         admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
     }
 

@@ -54,18 +54,6 @@ public final class StalledBatches {
         }
     }
 
-    /** The same at once, for live lanes too. */
-    public void checkCertified() {
-        for (Lane lane : replica.lanes()) {
-            int height = Math.min(lane.height(), lane.held());
-            int checked = Math.max(lane.firmHeight(), heightsChecked.getOrDefault(lane.id(), 0));
-            if (checked < height) {
-                heightsChecked.put(lane.id(), height);
-                check(lane, checked, height);
-            }
-        }
-    }
-
     /** Whether the lane has stopped on this batch, or on a later one, and has yet to record it. */
     public boolean has(Held batch) {
         return batch.number() > replica.lane(batch.lane()).firmHeight()

@@ -175,13 +175,6 @@ class ChangesTest {
     }
 
     @Test
-    void soDoesOneThatAnotherValidatorIsTakingAtThatMoment() {
-        allow(large, 1);
-        large.propose(Batches.first(bidOn(1, 1, 2)));
-        assertThat(send(large, bidOn(2, 1, 2))).containsExactly("too_many_bids");
-    }
-
-    @Test
     void theKeyThatReplacesARevokedOneHasAnAllowanceOfItsOwn() {
         countBidsUpTo(EntryAllowances.DEFAULT);
         large.log(new Instruction.Revoke("a", Batches.NEW_KEY.key().verifyingKey()));
