@@ -27,7 +27,7 @@ public record KeptRoom(int limit, int validators, int quorum) {
         int own = limit / validators;
         int kept = (int) (Math.min(all.bids(), mostAllowed()) / quorum);
         int forRounding = Math.min(all.accounts(), own / 10);
-        int spare = own / 4 + Math.min(kept / 2, own / 10);
+        int spare = own / 32 + Math.min(kept / 2, own / 10);
         return new Room.Supply(
                 own, free, kept + forRounding, ShardLimits.withdrawalsPerOwner(limit, quorum), spare, accounts);
     }
