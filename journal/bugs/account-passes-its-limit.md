@@ -28,7 +28,8 @@ Each remedy trades a limit that is passed for a valid bid that is lost, which is
 **One command did it by itself.** On real processes, `bid send` of 20 rows got 10 in with an allowance of 5, in one run of six. The first validator took five and refused the rest, and the client
 offered those to the next within a round trip. It now waits 500 ms first, unless the close is within 5 s (`OutageTest`). Eighteen runs then all stopped at 5. That narrows the race and does not end it.
 
-To count certified batches before they are firm would pass the marked case of `ChangesTest`, and leave the race between two that are proposed together. Voters could refuse the second of those,
+To count certified batches before they are firm was built too, and reverted ("Try: count another validator's bids as soon as they are certified"). It checks their signatures twice.
+It passed the first marked case of `ChangesTest`, and failed the second, where two bids are proposed together. Voters could refuse the second of those,
 but that would stop its lane, with everyone else's bids. Any trader could so stop every lane.
 
-**Test.** `ChangesTest.aBidThatAnotherValidatorHasJustTakenCountsAgainstTheAllowance` is expected to fail.
+**Test.** `ChangesTest.aBidThatAnotherValidatorHasJustTakenCountsAgainstTheAllowance` and `soDoesOneThatAnotherValidatorIsTakingAtThatMoment` are expected to fail.

@@ -18,3 +18,7 @@ A client that has read both auctions refuses the second bid.
 
 The fix that it sees: with its seal of an auction under a limit, a validator also reports how far it has voted in each later auction's lanes. The cut fixes those heights, and the limit leaves out the deposits below them.
 From its seal until the settlement, a validator answers `busy` to new deposits of the accounts that have bid under that limit. That is seconds, but may fall in another auction's last ones. It changes seals, cuts and the audit, and has not been built.
+
+**An attempt, reverted** ("Try: leave later deposits out of a credit limit, by each validator's own count"). At the close entry each validator took what every account held in other auctions, and left that out of its limit. It changed no format.
+The marked test passed: the deposit won, and the bid under the limit was `unfunded`. But the audit of the first auction then failed with three findings, since nothing in its export gives that figure. So a true result could not be told from a false one.
+By reading, validators that count a deposit at different moments would also sign different rows, and a restart would count again. The figure must therefore be in the cut, with the later auction's entries as its proof, before that has closed. That is the reader's design above.

@@ -1,4 +1,4 @@
-# A conditional change that had lapsed let a new bid past the allowance
+# A conditional change that had lapsed let a new bid past the allowance (one case open)
 
 **Found by** an independent model tester with a checker of recorded requests.
 
@@ -8,4 +8,7 @@
 
 **Fix.** A single bid over a conditional change is judged like one over such a row: by what the line may really hold. A withdrawal keeps its room, and a set's member is judged with its commit.
 
-**Test.** `CommitsTest.norIsOneOverAConditionalChangeThatHasLapsed`, whose first case failed before.
+**What is left.** The same tester then made the withdrawal conditional too. `Book` [cannot tell](outage-prices-hold-the-largest-deposit.md) what such a line comes to, so it holds the largest deposit, and takes a bid up to that for a change.
+Twice the allowance still bounds it. To call it a new bid would stop a trader at its allowance from lowering a price that does stand, so that was not built.
+
+**Tests.** `CommitsTest.norIsOneOverAConditionalChangeThatHasLapsed`, whose first case failed before. `norIfItHasLapsedForAConditionalWithdrawal` is expected to fail.

@@ -175,6 +175,16 @@ class ChangesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a batch that is only proposed may be a liar's, and counts for nothing",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatAnotherValidatorIsTakingAtThatMoment() {
+        allow(large, 1);
+        large.propose(Batches.first(bidOn(1, 1, 2)));
+        assertThat(send(large, bidOn(2, 1, 2))).containsExactly("too_many_bids");
+    }
+
+    @Test
     void theKeyThatReplacesARevokedOneHasAnAllowanceOfItsOwn() {
         countBidsUpTo(EntryAllowances.DEFAULT);
         large.log(new Instruction.Revoke("a", Batches.NEW_KEY.key().verifyingKey()));

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A set takes funds and allowance from its commit on, and is judged beside all that it leaves standing. */
 class CommitsTest {
@@ -169,6 +170,26 @@ class CommitsTest {
                 .containsExactly("receipt");
 
         assertThat(send(bidOn(1, 4, 5))).containsExactly(answer);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a line with mixed conditional changes holds enough for either outcome",
+            withExceptions = AssertionError.class)
+    void norIfItHasLapsedForAConditionalWithdrawal() {
+        allow(2);
+        Sealer.Value first = values(1, 1, 1, 5).getFirst();
+        Scope seen = new Scope.Conditional(first.revision().value(), false);
+        Revision next = new Revision(first.revision().value() + 1);
+        for (Sealer.Value value : List.of(
+                first,
+                Sealer.Value.withdrawal(ACCOUNT, 0, first.line(), next, Entries.NO_MARK)
+                        .with(seen),
+                values(3, 1, 1, 5).getFirst().with(seen))) {
+            send(SEALER.seal(List.of(value), random));
+        }
+
+        assertThat(send(bidOn(1, 4, 5))).containsExactly("too_many_bids");
     }
 
     @Test
