@@ -97,6 +97,14 @@ def test_awards_have_megawatts_deliveries_references_and_charges(market, desk, d
         auction.withdraw_all()
     assert standing(auction) == STANDING
 
+    # A job that is run again must not bid in the next auction of this name.
+    namesake = desk.auction(market.list(auction.name))
+    rows = [{"lot": "cable", "amount": 50}]
+    with pytest.raises(BadInput, match=namesake.id):
+        namesake.set_book(rows)
+    assert desk.auction(namesake.id).set_book(rows).placed == 1
+    market.gavel(f"exchange cancel {namesake.id} --reason Done")
+
 
 def test_a_lot_that_is_withdrawn_later_is_listed_so(market, desk):
     auction = desk.auction(market.list("trip"))

@@ -38,17 +38,21 @@ class Desk:
         return [Auction(self._connection, info) for info in self._connection.get("overview")["auctions"]]
 
     def auction(self, name_or_id: str) -> "Auction":
-        """The listing with this id, or the latest with this name."""
-        for auction in reversed(self.auctions()):
-            if name_or_id in (auction.id, auction.name):
-                return auction
-        raise BadInput(f"no auction has the name or id {name_or_id!r}")
+        """The listing with this id, or the latest with this name. To bid under a reused name, give the id."""
+        found = [
+            info for info in self._connection.get("overview")["auctions"] if name_or_id in (info["id"], info["name"])
+        ]
+        if not found:
+            raise BadInput(f"no auction has the name or id {name_or_id!r}")
+        *earlier, latest = found
+        return Auction(self._connection, latest, has_namesake=any(info["stage"] != "cancelled" for info in earlier))
 
 
 class Auction:
     """One listing. Its `stage` is as it was when the `Desk` gave it."""
 
-    def __init__(self, connection: Connection, info: dict[str, Any]) -> None:
+    def __init__(self, connection: Connection, info: dict[str, Any], *, has_namesake: bool = False) -> None:
+        self._has_namesake = has_namesake
         self.id: str = info["id"]
         self.name: str = info["name"]
         self.stage: str = info["stage"]
@@ -80,6 +84,10 @@ class Auction:
         `allow` names the kinds of slip that are meant.
         """
         given_ns = time.time_ns()
+        if self._has_namesake:
+            raise BadInput(
+                f"this could repeat a book for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
+            )
         encoded = encode(rows, lambda lot: self._deliveries.get(lot))
         try:
             answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)}, given_ns)
