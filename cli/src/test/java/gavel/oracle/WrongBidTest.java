@@ -676,4 +676,36 @@ class WrongBidTest {
                 stands DE 50x90, DE 50x90
                 """);
     }
+
+    @Test
+    void aRowThatIsPassedOverDoesNotListTheStepThatTookItsPlace() {
+        check("""
+                main> set DE 30x10
+                main> set DE 35x70
+                main> place DE 30x10, DE 36x70
+                stands DE 35x70
+                """);
+    }
+
+    @Test
+    void butItsReferenceDoes() {
+        check("""
+                main> place DE 30x10 base
+                main> replace DE 35x70 base
+                main> place DE 30x10 base, DE 20x60 peak
+                stands DE 35x70, DE 20x60
+                """);
+    }
+
+    @Test
+    void aStepThatABookMovedIsPlacedAnewOnceItIsVoid() {
+        check("""
+                main> set north 20, north 30
+                main> set north 30
+                drop_north
+                postpone
+                main> place north 30
+                stands north 30
+                """);
+    }
 }

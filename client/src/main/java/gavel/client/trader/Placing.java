@@ -82,6 +82,13 @@ final class Placing {
         private final Map<Integer, String> behindWaiting = new HashMap<>();
 
         private final Set<LineId> repeated = new HashSet<>();
+
+        /** Where a row has found only its old words, and no reference makes it the bid that is there now. */
+        private final Set<LineId> passedOver = new HashSet<>();
+
+        /** How many void lines had these as their last words. A book may have moved them there from a line where they ended. */
+        private final Map<Said, Integer> stood = new HashMap<>();
+
         private boolean unreadableTakenBack;
         private boolean namesLineOne;
 
@@ -132,9 +139,9 @@ final class Placing {
                 List<Word> words = line.all().stream()
                         .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())
                         .toList();
+                words.stream().limit(left ? 0 : 1).forEach(last -> last.amount.ifPresent(amount -> stood.merge(new Said(amount, last.name(), Optional.empty()), 1, Integer::sum)));
                 for (Word word : words) {
-                    if (left
-                            || !(word.equals(words.getFirst())
+                    if (left || !(word.equals(words.getFirst())
                                     || (word.amount.isPresent() && word.amount.equals(words.getFirst().amount)))) {
                         unreadableTakenBack |= word.amount.isEmpty() && !word.isWithdrawal();
                         word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.name(), Optional.empty())));
@@ -146,16 +153,17 @@ final class Placing {
         private boolean wasTakenBack(Wish wish) {
             return !takenBack.isEmpty()
                     && view.marks(lot, wish.reference()).stream()
-                            .anyMatch(mark -> takenBack.contains(new Said(wish.ask(), mark, Optional.empty())));
+                            .map(mark -> new Said(wish.ask(), mark, Optional.empty()))
+                            .anyMatch(said -> takenBack.contains(said) && stood.getOrDefault(said, 0) < rowsWith.getOrDefault(twins(wish), 1));
         }
 
         void place(List<Integer> rows) {
             namesLineOne = rows.stream().anyMatch(row -> wishes.get(row).line().equals(Line.FIRST.toString()));
+            rows.forEach(row -> rowsWith.merge(twins(wishes.get(row)), 1, Integer::sum));
             List<Integer> left = new ArrayList<>();
             OtherLines others =
                     new OtherLines(view, lot, rows.stream().map(wishes::get).toList(), this::isPassedOver);
             for (int row : rows) {
-                rowsWith.merge(twins(wishes.get(row)), 1, Integer::sum);
                 String line = wishes.get(row).line();
                 if (line.isEmpty()) {
                     left.add(row);
@@ -235,6 +243,8 @@ final class Placing {
             boolean stands = says(top, wish);
             if (stands) {
                 repeated.add(line.id());
+            } else if (!(top.isNamed() && marks(wish).contains(top.mark))) {
+                passedOver.add(line.id());
             }
             Carrying.Check check = carrying.check(top, where);
             boolean newDeposit = wish.deposit().isPresent()
@@ -307,7 +317,7 @@ final class Placing {
                     && (!first.isWanted()
                             || (!further && !curve && first.possibleBid().isEmpty()));
             List<LineView> others = view.on(lot).stream()
-                    .filter(line -> !taken.contains(line.id().line()) && !(firstIsFree && line.equals(first)))
+                    .filter(line -> !isListed(line) && !(firstIsFree && line.equals(first)))
                     .toList();
             List<LineView> beside = others.stream().filter(LineView::isWanted).toList();
             others.stream()
@@ -340,6 +350,10 @@ final class Placing {
                                 wish.mistake("amount", besideText(wish, shown.getFirst()))));
                 seal(row, line(sole ? Line.FIRST : furtherLine(wish)), shown, slips);
             }
+        }
+
+        private boolean isListed(LineView line) {
+            return taken.contains(line.id().line()) && (repeated.contains(line.id()) || !passedOver.contains(line.id()));
         }
 
         /**
