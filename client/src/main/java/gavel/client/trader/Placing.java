@@ -139,9 +139,13 @@ final class Placing {
                 List<Word> words = line.all().stream()
                         .filter(word -> !view.isBarred(word) && !word.wasRefusedForItself())
                         .toList();
-                words.stream().limit(left ? 0 : 1).forEach(last -> last.amount.ifPresent(amount -> stood.merge(new Said(amount, last.name(), Optional.empty()), 1, Integer::sum)));
+                words.stream()
+                        .limit(left ? 0 : 1)
+                        .forEach(last -> last.amount.ifPresent(amount ->
+                                stood.merge(new Said(amount, last.name(), Optional.empty()), 1, Integer::sum)));
                 for (Word word : words) {
-                    if (left || !(word.equals(words.getFirst())
+                    if (left
+                            || !(word.equals(words.getFirst())
                                     || (word.amount.isPresent() && word.amount.equals(words.getFirst().amount)))) {
                         unreadableTakenBack |= word.amount.isEmpty() && !word.isWithdrawal();
                         word.amount.ifPresent(amount -> takenBack.add(new Said(amount, word.name(), Optional.empty())));
@@ -154,7 +158,8 @@ final class Placing {
             return !takenBack.isEmpty()
                     && view.marks(lot, wish.reference()).stream()
                             .map(mark -> new Said(wish.ask(), mark, Optional.empty()))
-                            .anyMatch(said -> takenBack.contains(said) && stood.getOrDefault(said, 0) < rowsWith.getOrDefault(twins(wish), 1));
+                            .anyMatch(said -> takenBack.contains(said)
+                                    && stood.getOrDefault(said, 0) < rowsWith.getOrDefault(twins(wish), 1));
         }
 
         void place(List<Integer> rows) {
@@ -353,7 +358,8 @@ final class Placing {
         }
 
         private boolean isListed(LineView line) {
-            return taken.contains(line.id().line()) && (repeated.contains(line.id()) || !passedOver.contains(line.id()));
+            return taken.contains(line.id().line())
+                    && (repeated.contains(line.id()) || !passedOver.contains(line.id()));
         }
 
         /**
