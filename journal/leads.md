@@ -4,6 +4,7 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 
 **Validators**
 
+- With one of four validators paused and 30 credits a second, `exchange accounts` twice exited with 3, and once took 24 s. By reading, it needs equal pages from validators whose heights keep moving.
 - `Book` holds too much for some single conditional changes that only raw entries can make. It keeps no line's history, as in [the known issue](bugs/outage-prices-hold-the-largest-deposit.md). No such case has been written down.
 - `SeveralDaysTest` failed once with "no good bid got a receipt", while the machine had a load near 200. The cause was not traced. Its day lasts 3 s, and a test in the same JVM sealed 6 s late just then.
   Starving it did not bring the failure back: it passed on four, two and one shared core at a low priority.
