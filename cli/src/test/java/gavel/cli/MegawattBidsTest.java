@@ -1,5 +1,7 @@
 package gavel.cli;
 
+import gavel.client.trader.Request;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
@@ -220,6 +222,27 @@ class MegawattBidsTest {
         assertThat(gives(2, "bid replace gone 7 --quantity 1").err()).contains("was withdrawn");
         assertThat(gives(0, "bid list --csv").out()).contains("gone,withdrawn", first);
         assertThat(winnings()).contains("quarter").doesNotContain("hour");
+    }
+
+    /** Validators can time that. */
+    @Test
+    void earlierBooksAreReadFromTheDiskOnlyForARepeat() {
+        list("limit");
+        String rows = "lot,amount,quantity,reference,line\n";
+        gives(0, "bid set " + venue.file(rows + "quarter,6,1,gone,1\nquarter,7,1,,2\n" + "hour,0.01,1,,\n".repeat(1_000)));
+        gives(0, "bid set " + venue.file(rows + "hour,5,1,,"));
+
+        assertThat(Stream.of("6,1,gone,", "6,1,gone,1", "6,1,,1", "7,1,,", "7,1,,2")).allMatch(this::readsEarlierBooksFor);
+        assertThat(Stream.of("6,1,other,", "6,1,other,1", "6,1,,", "7,1,,3", "8,1,,")).noneMatch(this::readsEarlierBooksFor);
+    }
+
+    private boolean readsEarlierBooksFor(String row) {
+        byte[] file = ("lot,amount,quantity,reference,line\nquarter," + row).getBytes(StandardCharsets.UTF_8);
+        Bids bids = new Trader(venue.client(), AccountFolder.open(desk))
+                .bids(Futures.await(venue.client().reader().auction("day")))
+                .recent();
+        var _ = bids.plan(new Request.Place(Wish.FILE.read("bids.csv", file).rows()), Consent.NONE);
+        return bids.storedStatement().earlier().size() >= 999;
     }
 
     @Test

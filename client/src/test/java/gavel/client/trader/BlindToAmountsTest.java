@@ -1,5 +1,9 @@
 package gavel.client.trader;
 
+import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.withdraw;
+import org.junit.jupiter.params.provider.EnumSource;
+import gavel.protocol.Edition;
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
@@ -105,20 +109,74 @@ class BlindToAmountsTest {
     }
 
     /** Equal steps could not keep to such a rule, and so would show. */
-    @Test
-    void theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine() {
-        assertThat(LongStream.range(1, 9).mapToObj(BlindToAmountsTest::linesOfACurveFrom))
+    @ParameterizedTest
+    @EnumSource(names = {"V4", "V5"})
+    void theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine(Edition rules) {
+        assertThat(LongStream.range(1, 13).mapToObj(tens -> linesOfACurveFrom(tens, rules)))
                 .anyMatch(lines -> !lines.getFirst().equals(Collections.min(lines)));
     }
 
-    private static List<Line> linesOfACurveFrom(long tens) {
-        PaperAuction paper = new PaperAuction();
+    private static List<Line> linesOfACurveFrom(long tens, Edition rules) {
+        PaperAuction paper = new PaperAuction(rules);
         List<Wish> steps = LongStream.range(10 * tens, 10 * tens + 10)
                 .mapToObj(price -> wish("south", price, ""))
                 .toList();
         return paper.machine().plan(new Request.Place(steps), Consent.of(Slip.Kind.FURTHER)).drafts().stream()
                 .map(draft -> draft.id().line())
                 .toList();
+    }
+
+    @Test
+    void underTheOldRulesTooANewBidDoesNotTakeTheLineOfAVoidOneWithItsPrice() {
+        PaperAuction paper = new PaperAuction(Edition.V4);
+        Machine desk = paper.machine();
+        Line before = lineOfAFurtherBid(desk);
+        desk.send(place("south", 100), Slip.Kind.FURTHER);
+        paper.postpone(500, "north");
+        paper.postpone();
+        assertThat(lineOfAFurtherBid(desk)).isNotEqualTo(before);
+    }
+
+    private static Line lineOfAFurtherBid(Machine desk) {
+        return desk.plan(place("south", 100), Consent.of(Slip.Kind.FURTHER)).drafts().getFirst().id().line();
+    }
+
+    @Test
+    void theOrderOfDepositsDoesNotShowWhichRowLeads() {
+        for (long secret = 11; secret < 20; secret++) {
+            assertAlike(10, secret, (_, desk, from) -> desk.send(new Request.Place(LongStream.range(0, 12)
+                    .mapToObj(row -> Wish.of("south", money(from + row), Optional.of(money(200 + row % 2)), ""))
+                    .toList())));
+        }
+    }
+
+    @Test
+    void theOldSlotOfAWithdrawnStepDoesNotShowWhetherABookHadChangedItsPrice() {
+        assertAlike(30, 31, (_, desk, secret) -> {
+            desk.send(book(30, 20));
+            String slot = desk.bids().getFirst().slot().toString();
+            desk.send(book(secret, 21));
+            desk.send(new Request.Withdraw(List.of(BidName.onLine("south", "1"), BidName.onLine("south", "2"))));
+            assertThat(verdicts(desk.send(withdraw(slot))))
+                    .containsExactly(secret == 30 ? Outcome.Verdict.DONE : Outcome.Verdict.PASSED_OVER);
+        });
+    }
+
+    /** A request that a slow read has stopped is planned again, unless other amounts would have gone before that read. */
+    @Test
+    void aPlanKnowsWhenOnlyAnEqualAmountHasStoppedIt() {
+        main.send(book(30, 20));
+        String slot = main.bids().getFirst().slot().toString();
+        main.send(book(31, 21));
+        main.send(place("east", 40));
+
+        assertThat(List.of(
+                        place(wish("east", 40, "").onLine("2")),
+                        new Request.Withdraw(List.of(BidName.of("east", "").asking(Optional.of(money(41)), Optional.empty()))),
+                        withdraw(slot)))
+                .map(request -> main.plan(request, Consent.NONE))
+                .allMatch(plan -> !plan.isClean() && plan.onlyAmountsStopIt());
+        assertThat(main.plan(withdraw("unknown"), Consent.NONE).onlyAmountsStopIt()).isFalse();
     }
 
     @Test
