@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 final class Changing {
     private static final String NAMED_TWICE = "another row names the same bid";
 
-    private static final String LOST_IN_A_BOOK =
-            "a book has changed the bids on its lot since that slot, and with no reference nothing says which of them you mean: name one as it is listed now";
+    private static final Mistake LOST_IN_A_BOOK = Mistake.ofAmounts(
+            "a book has changed the bids on its lot since that slot, and with no reference nothing says which of them you mean: name one as it is listed now");
 
     private final Planner planner;
     private final View view;
@@ -299,7 +299,7 @@ final class Changing {
         // With no reference, the trader may think of the new bid as the old one.
         boolean isAllThatWasAsked = mayStand || (view.hasMarks() && bid.isNamed() && !isRenamed(found, line));
         Step step = Planner.step(
-                isAllThatWasAsked ? Action.WITHDRAW : Action.PASS_OVER,
+                isAllThatWasAsked || line.ofPresentBid().contains(bid) ? Action.WITHDRAW : Action.PASS_OVER,
                 isAllThatWasAsked ? spare : line,
                 name.reference(),
                 Optional.empty(),
@@ -329,8 +329,8 @@ final class Changing {
         if (!finder.describes(name, line, numbered)) {
             return mistake(
                     name,
-                    "the bid on " + line.id().lot()
-                            + " does not fit the rest of this row: if you mean it, name it by its reference or its slot");
+                    Mistake.ofAmounts("the bid on " + line.id().lot()
+                            + " does not fit the rest of this row: if you mean it, name it by its reference or its slot"));
         }
         if (!claimed.add(line.id())) {
             return mistake(name, NAMED_TWICE);

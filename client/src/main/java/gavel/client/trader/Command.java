@@ -31,6 +31,9 @@ final class Command {
     /** The same for a preview, and for a request that the folder alone would refuse. */
     private static final Duration LONGER = Duration.ofSeconds(2);
 
+    private static final String STOPPED_BY_THE_PAST =
+            "the validators were slow, and what the folder last knew of the funds, the lot or your bids did not allow this. That has changed: give it again";
+
     /**
      * A plan whose entries are on disk, unless it had mistakes.
      *
@@ -79,6 +82,9 @@ final class Command {
     /** Stands in once the caller has gone. Its words are then dated as any that were stored. */
     private final Caller nobody = Caller.direct(Moment.now());
 
+    /** False once a change has been sent. If an amount stopped its second giving, validators would see that, and a resend would still send it. */
+    private boolean checksAmounts = true;
+
     Command(Caller caller, Consent consent, Progress progress, Duration patience) {
         this.consent = consent;
         this.progress = progress;
@@ -105,6 +111,9 @@ final class Command {
         if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
             reading = awaitUnlessInOutage(read);
             if (!route(read.auction(), request).equals(read.auction())) {
+                if (stored.planned().onlyAmountsStopIt()) {
+                    throw nothingSent(false, STOPPED_BY_THE_PAST);
+                }
                 return send(read.auction(), request);
             }
             requireReady(read.auction(), request, reading);
@@ -113,6 +122,7 @@ final class Command {
             }
             stored = store(read.auction(), request, reading);
         } else if (!stored.planned().isClean()
+                && !stored.planned().onlyAmountsStopIt()
                 && timesSince(read.auction()).allMatch(it -> it.width().compareTo(Timing.LEEWAY) > 0)) {
             // A quicker reading may tell its order against another machine's word.
             askTheTime(read.auction());
@@ -136,9 +146,7 @@ final class Command {
         Planner.Planned now = auction.trader.stores.look(() -> plan(auction, request, reading, caller));
         var _ = auction.trader.stores.flush();
         return now.isClean()
-                ? nothingSent(
-                        false,
-                        "the validators were slow, and by what the folder knew, the funds or a deposit did not cover this. They do now: give it again")
+                ? nothingSent(false, STOPPED_BY_THE_PAST)
                 : refusal(now, reading);
     }
 
@@ -331,7 +339,7 @@ final class Command {
 
     /** A name that finds no bid may be that of an earlier book's. */
     private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
-        Planner.Planned planned = Planner.plan(auction.setting(reading, found), request, consent);
+        Planner.Planned planned = Planner.plan(auction.setting(reading, found), request, consent, checksAmounts);
         boolean missed = isChange(request)
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
@@ -443,6 +451,7 @@ final class Command {
 
     /** Gives a request once more, dated when it was first given. It is empty if nothing could be sent. */
     private Optional<Outcome> giveAgain(OwnAuction addressed, Request request) {
+        checksAmounts = !isChange(request);
         try {
             Read read = read(addressed, request, false);
             Stored stored = store(read.auction(), request, read.soFar());

@@ -88,7 +88,7 @@ final class Finder {
 
     private boolean isOfPresentBid(Word word) {
         return ofPresentBid
-                .computeIfAbsent(word.id, id -> Set.copyOf(view.line(id).ofPresentBid()))
+                .computeIfAbsent(word.id, id -> Set.copyOf(view.line(id).ofBidToWithdraw()))
                 .contains(word);
     }
 

@@ -433,6 +433,16 @@ final class LineView {
         return bid.subList(0, end);
     }
 
+    /** The words that a withdrawal may be sealed for, as about the present bid. Once that has ended, no amount has a part in it. */
+    List<Word> ofBidToWithdraw() {
+        List<Word> bid = ofPresentBid();
+        int end = isLive() ? bid.size() : Math.min(1, bid.size());
+        while (end < bid.size() && (bid.get(end - 1).isWithdrawal() || sharesMark(bid.get(end - 1), bid.get(end)))) {
+            end++;
+        }
+        return bid.subList(0, end);
+    }
+
     private boolean sharesMark(Word later, Word earlier) {
         boolean isDealt = later.isInSet()
                 && later.mark == Entries.NO_MARK
@@ -450,7 +460,7 @@ final class LineView {
         return !bid.isNamed()
                 && at > 0
                 && words.get(at - 1).isInSet()
-                && view.on(id.lot()).stream().anyMatch(LineView::isWanted);
+                && view.on(id.lot()).stream().anyMatch(LineView::isLive);
     }
 
     /** By the tally's rule for {@link LineRules#tieEntry ties}, of a word that has its receipt. */

@@ -5,13 +5,17 @@ import java.util.function.UnaryOperator;
 /** What stops a request, whatever the consent. */
 record Mistake(Kind kind, String message) {
     enum Kind {
-        /** An amount is above its deposit or the funds, so a lower one would pass. */
-        OVER_A_BOUND,
+        /** Other amounts would pass, here or among the account's bids. */
+        OF_AMOUNTS,
         OTHER
     }
 
     Mistake(String message) {
         this(Kind.OTHER, message);
+    }
+
+    static Mistake ofAmounts(String message) {
+        return new Mistake(Kind.OF_AMOUNTS, message);
     }
 
     /** @param where puts the row in front of a problem */

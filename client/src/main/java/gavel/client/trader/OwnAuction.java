@@ -91,7 +91,11 @@ final class OwnAuction {
         List<String> lots = wishes.stream().map(Wish::lot).toList();
         var _ = recall(listing -> {
             listing.words().skipping().readWhole(lots);
-            return wishes.stream().anyMatch(listing::mayHaveLeftOut);
+            if (!listing.words().lacksPast()) {
+                return false;
+            }
+            View view = view();
+            return wishes.stream().anyMatch(wish -> listing.mayHaveLeftOut(wish, view.marks(wish.lot(), wish.reference()), !listing.equals(store)));
         });
     }
 

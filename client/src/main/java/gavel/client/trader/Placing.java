@@ -35,8 +35,12 @@ final class Placing {
             "a book that may yet count has this bid, and both could stand. Set the whole book instead, as with 'gavel bid set'";
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Gives a hash that is no bid's line, so that validators never see it. 4.0.0 goes by the first twin's. */
+    /** Gives a hash that is no bid's line, so that validators never see it. */
     private static final int NO_TWIN = -1;
+
+    /** By what validators can tell of a lot's rows. */
+    private static final Comparator<Wish> LOOKS =
+            Comparator.comparing(Wish::reference).thenComparing(wish -> wish.deposit().orElse(Money.ZERO));
 
     /** @param deposit empty for any */
     private record Said(Ask amount, long name, Optional<Money> deposit) {}
@@ -205,7 +209,7 @@ final class Placing {
                         row,
                         line,
                         List.of(),
-                        others.withItsAmount(wish, line).or(() -> others.leftStanding(wish, line)).stream()
+                        Stream.concat(others.withItsAmount(wish, line).map(planner::ofAmounts).stream(), others.leftStanding(wish, line).stream())
                                 .toList());
             }
         }
@@ -340,9 +344,8 @@ final class Placing {
                     + beside.stream()
                             .mapToInt(line -> line.id().line().hashCode())
                             .sum();
-            List<Integer> sound = rows.stream()
+            List<Integer> sound = withFirst(lead, rows)
                     .filter(row -> !sharesReference(wishes.get(row), firstIsFree))
-                    .sorted(Comparator.comparing(row -> row != lead))
                     .toList();
             for (int row : sound) {
                 Wish wish = wishes.get(row);
@@ -367,16 +370,20 @@ final class Placing {
          * where rows differ only in their amounts, unless the key must not be able to test those.
          */
         private int lead(List<Integer> rows) {
-            Comparator<Wish> open = Comparator.comparing(Wish::reference)
-                    .thenComparing(wish -> wish.deposit().orElse(Money.ZERO));
             return Collections.min(
                     rows,
                     Comparator.comparing(
                             wishes::get,
                             planner.setting.writeOnly()
-                                    ? open
-                                    : open.thenComparing(
-                                            wish -> view.furtherLine(wish, view.hasMarks() ? NO_TWIN : 0))));
+                                    ? LOOKS
+                                    : LOOKS.thenComparing(
+                                            wish -> view.furtherLine(wish, NO_TWIN))));
+        }
+
+        /** The first row that looks like the lead takes its place, since a gap there would show which row that is. */
+        private Stream<Integer> withFirst(int lead, List<Integer> rows) {
+            int alike = rows.stream().filter(row -> LOOKS.compare(wishes.get(row), wishes.get(lead)) == 0).findFirst().orElseThrow();
+            return Stream.concat(Stream.of(lead), rows.stream().filter(row -> row != alike).map(row -> row == lead ? alike : row));
         }
 
         private static String besideText(Wish wish, OwnBid other) {
@@ -417,7 +424,7 @@ final class Placing {
             while (true) {
                 int twin = nextTwin.merge(twins(wish), 1, Integer::sum) - 1;
                 Line line = view.furtherLine(wish, twin);
-                if (!(view.hasMarks() && voidLines.contains(line)) && taken.add(line)) {
+                if (!voidLines.contains(line) && taken.add(line)) {
                     return line;
                 }
             }
@@ -467,7 +474,7 @@ final class Placing {
             }
             // To give it that row's mark instead would show validators which prices are the same.
             if (wish.reference().isEmpty() && staged.contains(amount)) {
-                planner.mistake(wish.row(), wish.mistake("amount", MAY_BE_IN_A_BOOK));
+                planner.mistake(wish.row(), Mistake.ofAmounts(wish.mistake("amount", MAY_BE_IN_A_BOOK)));
             }
             Respellings.mistake(view, wish).ifPresent(mistake -> planner.mistake(wish.row(), mistake));
             if (planner.hasSaid(line)) {

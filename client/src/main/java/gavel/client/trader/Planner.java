@@ -70,7 +70,6 @@ final class Planner {
     /** A deposit no more than a twentieth above its amount gives the amount away. */
     private static final int TELLING_MARGIN = 20;
 
-    private static final Set<Slip.Kind> OF_AMOUNTS = Set.of(Slip.Kind.RANGE, Slip.Kind.DEPOSIT);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     final Setting setting;
@@ -91,12 +90,20 @@ final class Planner {
     private final Map<String, Set<String>> givenReferences = new HashMap<>();
     private final Map<String, Set<Long>> givenMarks = new ConcurrentHashMap<>();
 
+    /** The slips that other amounts would not have. */
+    private final Set<Slip> ofAmounts = new HashSet<>();
+
     private final boolean together;
+
+    /** False for a change that has been checked and sent, and is only following its bid. */
+    private final boolean checksAmounts;
+
     private boolean spends;
 
     private Optional<Money> exposure = Optional.empty();
 
-    private Planner(Setting setting, Consent consent, boolean together) {
+    private Planner(Setting setting, Consent consent, boolean together, boolean checksAmounts) {
+        this.checksAmounts = checksAmounts;
         this.together = together;
         this.setting = setting;
         this.view = setting.view();
@@ -104,7 +111,11 @@ final class Planner {
     }
 
     static Planned plan(Setting setting, Request request, Consent consent) {
-        Planner planner = new Planner(setting, consent, request instanceof Request.Book);
+        return plan(setting, request, consent, true);
+    }
+
+    static Planned plan(Setting setting, Request request, Consent consent, boolean checksAmounts) {
+        Planner planner = new Planner(setting, consent, request instanceof Request.Book, checksAmounts);
         switch (request) {
             case Request.Place(List<Wish> wishes) -> new Placing(planner).place(wishes);
             case Request.Book(List<Wish> wishes) -> new Booking(planner, wishes).plan();
@@ -115,7 +126,7 @@ final class Planner {
         if (!(request instanceof Request.Replace || request instanceof Request.Withdraw)) {
             new Previewed(planner.view, consent)
                     .outdated(planner.steps)
-                    .forEach(why -> planner.mistake(Optional.empty(), why));
+                    .forEach(why -> planner.mistake(Optional.empty(), Mistake.ofAmounts(why)));
         }
         // What only goes along must not stop a request that needs no funds itself.
         boolean needsFunds = planner.together
@@ -134,7 +145,7 @@ final class Planner {
 
     /** What finishes the folder's own last words. It has no steps, and makes no new revision. */
     static Planned finishing(Setting setting) {
-        Planner planner = new Planner(setting, Consent.NONE, false);
+        Planner planner = new Planner(setting, Consent.NONE, false, false);
         new Carrying(planner).unfinished(planner.view.listings(), _ -> true);
         return planner.planned();
     }
@@ -426,14 +437,13 @@ final class Planner {
 
     Optional<Mistake> uncovered(String lot, Ask ask, Money deposit) {
         long cents = setting.terms().coverCents(lot, ask);
-        if (setting.terms().hasLimit() || cents <= deposit.cents()) {
+        if (!checksAmounts || setting.terms().hasLimit() || cents <= deposit.cents()) {
             return Optional.empty();
         }
         String cost = ask.quantity().isEmpty()
                 ? ""
                 : " could cost %s, which".formatted(Money.inRange(cents) ? new Money(cents) : "more than " + Money.MAX);
-        return Optional.of(new Mistake(
-                Mistake.Kind.OVER_A_BOUND,
+        return Optional.of(Mistake.ofAmounts(
                 "%s%s is above the deposit of %s, so it could not win".formatted(ask, cost, deposit)));
     }
 
@@ -446,7 +456,7 @@ final class Planner {
                 .map(range -> slip(
                         Slip.Kind.RANGE,
                         name + " " + amount,
-                        where.apply(amount + " is outside the lot's range of " + range)));
+                        where.apply(amount + " is outside the lot's range of " + range))).map(this::ofAmounts);
     }
 
     /** Call it for every row before {@link #telling} for any. */
@@ -465,7 +475,13 @@ final class Planner {
         String problem = ("validators and the exchange see deposits, and %s is so near the amount that it gives the"
                         + " amount away. Choose a deposit that does not depend on the amount")
                 .formatted(deposit);
-        return Optional.of(slip(Slip.Kind.DEPOSIT, lot + " " + amount + " " + deposit, where.apply(problem)));
+        return Optional.of(ofAmounts(slip(Slip.Kind.DEPOSIT, lot + " " + amount + " " + deposit, where.apply(problem))));
+    }
+
+    /** Notes that other amounts would not have it. */
+    Slip ofAmounts(Slip slip) {
+        ofAmounts.add(slip);
+        return slip;
     }
 
     static Slip slip(Slip.Kind kind, String subject, String message) {
@@ -508,13 +524,14 @@ final class Planner {
                 : held.rise(drafts.values(), false);
         spends = rise.signum() > 0;
         Funds funds = together ? setting.funds().forABookIn(view.present()) : setting.funds();
+        boolean followsAmounts = hasLimit || funds.followAmounts();
         funds.lack(rise, hasLimit)
-                .filter(_ -> needsFunds)
-                .map(lack -> new Mistake(hasLimit ? Mistake.Kind.OVER_A_BOUND : Mistake.Kind.OTHER, lack))
+                .filter(_ -> needsFunds && (checksAmounts || !followsAmounts))
+                .map(lack -> followsAmounts ? Mistake.ofAmounts(lack) : new Mistake(lack))
                 .ifPresent(lack -> mistake(Optional.empty(), lack));
         setting.unreadExposure()
                 .filter(_ -> spends && needsFunds)
-                .map(why -> slip(Slip.Kind.UNREAD, "exposure", why))
+                .map(why -> slip(Slip.Kind.UNREAD, "exposure", why)).map(slip -> hasLimit ? ofAmounts(slip) : slip)
                 .ifPresent(slip -> steps.replaceAll(step -> step.amount().isPresent() ? step.with(slip) : step));
         if (hasLimit && (together || drafts.keySet().containsAll(held.unknown()))) {
             exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));
@@ -530,7 +547,7 @@ final class Planner {
         List<Slip> unallowed = steps.stream()
                 .filter(step -> step.action() != Action.LEAVE_OUT)
                 .flatMap(step -> step.slips().stream())
-                .filter(slip -> !consent.covers(slip))
+                .filter(slip -> !consent.covers(slip) && (checksAmounts || !ofAmounts.contains(slip)))
                 .distinct()
                 .toList();
         resends.keySet().removeAll(drafts.keySet());
@@ -548,7 +565,7 @@ final class Planner {
                 setting.timing().isDated(),
                 spends,
                 exposure,
-                mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OVER_A_BOUND)
-                        && unallowed.stream().allMatch(slip -> OF_AMOUNTS.contains(slip.kind())));
+                mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OF_AMOUNTS)
+                        && ofAmounts.containsAll(unallowed));
     }
 }

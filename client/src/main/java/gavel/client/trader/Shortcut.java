@@ -1,5 +1,8 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.KeySecrets;
+import gavel.wire.Digest;
+import gavel.protocol.bid.Line;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import java.io.UncheckedIOException;
@@ -24,7 +27,7 @@ final class Shortcut {
     private final Journal cache;
     private List<Fact> recent = new ArrayList<>();
 
-    /** A hash of the lot and amount of each bid that has been left out. */
+    /** Hashes of the lot and amount of each bid that has been left out: with its name and with its line, or alone if it has no mark. */
     private SlotPrefixes said = SlotPrefixes.NONE;
 
     Shortcut(Path path, Journal outbox, Journal cache) {
@@ -59,8 +62,17 @@ final class Shortcut {
         recent.removeIf(facts::contains);
     }
 
-    boolean mayHaveLeftOut(Wish wish) {
-        return said.has(hash(wish.lot(), wish.ask()));
+    /**
+     * Validators can time a recall, so an equal amount must not be enough.
+     *
+     * @param names those that its reference can have
+     * @param mayBeVoid whether the rows may be, and then stand in the way of their words on any line
+     */
+    boolean mayHaveLeftOut(Wish wish, Set<Long> names, boolean mayBeVoid) {
+        long words = hash(wish.lot(), wish.ask());
+        boolean byName = names.stream().anyMatch(name -> said.has(with(words, name)));
+        boolean byLine = !wish.line().isEmpty() && said.has(with(words, Line.parse(wish.line())));
+        return said.has(words) || (byName && (wish.line().isEmpty() || byLine || mayBeVoid)) || (byLine && wish.isNamedByLine());
     }
 
     /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
@@ -70,9 +82,9 @@ final class Shortcut {
         for (Fact fact : recent) {
             switch (fact) {
                 case Fact.Sealed it
-                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes.add(hash(it.lot(), ask)));
+                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
                 case Fact.Found it
-                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes.add(hash(it.lot(), ask)));
+                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
                 default -> kept.add(fact);
             }
         }
@@ -92,6 +104,22 @@ final class Shortcut {
 
     private static boolean isSwept(Entries entry, long revision) {
         return entry.isMember(0) && entry.revision(0) < revision;
+    }
+
+    private static LongStream hashes(Entries row, String lot, Ask ask) {
+        long words = hash(lot, ask);
+        long mark = row.mark(0);
+        return mark == Entries.NO_MARK
+                ? LongStream.of(words)
+                : LongStream.of(with(words, KeySecrets.isOfAReference(mark) ? mark : Entries.NO_MARK), with(words, row.line(0, Digest.ZERO)));
+    }
+
+    private static long with(long hash, long name) {
+        return (hash * 0x94D049BB133111EBL + name) * 0xBF58476D1CE4E5B9L + 1;
+    }
+
+    private static long with(long hash, Line line) {
+        return with(~hash, line.toString().hashCode());
     }
 
     private static long hash(String lot, Ask ask) {
