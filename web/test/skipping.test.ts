@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { commitOf, NO_TAG } from "../src/client/entry.ts";
 import { Cluster, type Entry, headerOf, Sealer } from "../src/client/index.ts";
-import { type Receipts, readRecent } from "../src/client/skipping.ts";
+import { type Receipts, readRecent, type Source, withRanks } from "../src/client/skipping.ts";
 
 const vectors = JSON.parse(
   readFileSync(new URL("../../protocol/src/test/resources/line-vectors.json", import.meta.url), "utf8"),
@@ -17,15 +17,18 @@ const ROW = { lot: 0, amountCents: 190n, depositCents: 500n };
 const [first, second, third] = [sealer.book([ROW]), sealer.book([ROW]), sealer.book([ROW])];
 const ALL = [first, second, third].flatMap(({ members, commit }) => [...members, commit]);
 
-/** How many books it reads whole, where validators hold these entries and say that they have many. */
+/** Validators that hold these entries, and say that they have many. */
+const holding = (held: Entry[], unreceipted?: Entry): Source => ({
+  few: async () => undefined,
+  entries: async (since) =>
+    held.filter((entry) => commitOf(entry) || headerOf(entry).tag === NO_TAG || headerOf(entry).revision >= since),
+  receipts: async (entries) =>
+    new Map(entries.filter((entry) => entry !== unreceipted).map((entry) => [entry, {}])) as Receipts,
+});
+
+/** How many books it reads whole. */
 async function booksRead(held: Entry[], unreceipted?: Entry): Promise<number> {
-  const { placed } = await readRecent({
-    few: async () => undefined,
-    entries: async (since) =>
-      held.filter((entry) => commitOf(entry) || headerOf(entry).tag === NO_TAG || headerOf(entry).revision >= since),
-    receipts: async (entries) =>
-      new Map(entries.filter((entry) => entry !== unreceipted).map((entry) => [entry, {}])) as Receipts,
-  });
+  const { placed } = await readRecent(holding(held, unreceipted));
   return [...placed.keys()].filter(commitOf).length;
 }
 
@@ -38,3 +41,15 @@ test("nor does one that lacks its members", async () =>
 
 test("any book may have withdrawn a plain bid", async () =>
   assert.equal(await booksRead([...ALL, new Sealer(cluster, vectors.auction, "hydro", seed).bid(ROW)]), 3));
+
+test("under a credit limit, its reads do not show whether the funds cover the amounts", async () => {
+  const source = holding(ALL);
+  const readsFrom = async (byAmounts: boolean, unfunded: boolean) =>
+    (await withRanks(source, await readRecent(source), byAmounts, async ({ since }) => [{ unfunded, since }]))[0]
+      ?.since;
+  assert.deepEqual(
+    [await readsFrom(true, false), await readsFrom(true, true), await readsFrom(false, true)],
+    [0, 0, 0],
+  );
+  assert.notEqual(await readsFrom(false, false), 0);
+});

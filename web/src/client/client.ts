@@ -16,7 +16,7 @@ import { Rota } from "./rota.ts";
 import { type Draft, dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import type { SealedSet } from "./sets.ts";
-import { type Own, type Receipts, readRecent, readSince, type Source } from "./skipping.ts";
+import { type Own, type Receipts, readRecent, type Source, withRanks } from "./skipping.ts";
 import { type OwnEntry, type OwnLine, withStates } from "./states.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
 import { compareRanks, type RevealedRow } from "./verify.ts";
@@ -109,11 +109,8 @@ export class Client {
       this.lotsOfLineage(sealer.auction),
     ]);
     sealer.follow(listings, await this.waitingIn(listings, sealer));
-    const lines = await this.linesOf(recent, sealer, info, fundsCents);
-    // Earlier books give ranks, which can decide which bids are unfunded.
-    return recent.since > 0 && lines.some(({ unfunded }) => unfunded)
-      ? this.linesOf(await readSince(source, 0), sealer, info, fundsCents)
-      : lines;
+    const hasLimit = fundsCents !== undefined && (await this.listing(sealer.auction)).rules?.collateral === "limit";
+    return withRanks(source, recent, hasLimit, (read) => this.linesOf(read, sealer, info, fundsCents));
   }
 
   /** A listing may be archived or take another key, and that must not keep a program from its present bids. */

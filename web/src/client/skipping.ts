@@ -33,7 +33,7 @@ const isBook = (entry: Entry) => commitOf(entry) !== undefined && headerOf(entry
 const bearsOnNothingBelow = (since: number, entries: Entry[]) =>
   entries.map(headerOf).every(({ revision, seen = since }) => revision > 0 && (revision < since || seen >= since));
 
-export async function readSince(source: Source, since: number, known?: Entry[]): Promise<Own> {
+async function readSince(source: Source, since: number, known?: Entry[]): Promise<Own> {
   const entries = known ?? (await source.entries(since));
   const placed = onLines(entries);
   return { since, entries, placed, receipts: await source.receipts([...new Set(placed.values())]) };
@@ -58,4 +58,20 @@ export async function readUnproven(source: Source): Promise<Entry[]> {
   const latestBook = (outline: Entry[]) =>
     outline.filter(isBook).reduce((latest, book) => Math.max(latest, headerOf(book).revision), 0);
   return (await source.few()) ?? source.entries(latestBook(await source.entries(MOST_REVISION)));
+}
+
+/**
+ * Judges the lines again with the earlier books if their ranks can decide which bids are unfunded.
+ *
+ * @param byAmounts whether amounts decide that too. Validators see a second read, so there always is one then
+ */
+export async function withRanks<L extends { unfunded: boolean }>(
+  source: Source,
+  recent: Own,
+  byAmounts: boolean,
+  judge: (read: Own) => Promise<L[]>,
+): Promise<L[]> {
+  const lines = await judge(recent);
+  const needsRanks = byAmounts || lines.some(({ unfunded }) => unfunded);
+  return recent.since > 0 && needsRanks ? judge(await readSince(source, 0)) : lines;
 }

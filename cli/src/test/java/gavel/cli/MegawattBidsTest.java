@@ -242,7 +242,7 @@ class MegawattBidsTest {
                 .bids(Futures.await(venue.client().reader().auction("day")))
                 .recent();
         var _ = bids.plan(new Request.Place(Wish.FILE.read("bids.csv", file).rows()), Consent.NONE);
-        return bids.storedStatement().earlier().size() >= 999;
+        return bids.storedStatement().bids().size() > 1_000;
     }
 
     @Test

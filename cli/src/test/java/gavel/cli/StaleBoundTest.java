@@ -1,5 +1,19 @@
 package gavel.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Optional;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.Money;
+import gavel.client.Moment;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Request;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Caller;
+import gavel.client.trader.Bids;
+import gavel.client.trader.BidName;
+import gavel.client.trader.AccountFolder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Weather.Fault;
@@ -31,56 +45,60 @@ class StaleBoundTest {
 
     @Test
     void aChangeThatOnlyItsAmountHeldBackIsNotSentWithoutTheTrader() throws IOException {
-        Player player = withABid("hydro", 10_000);
+        Player player = withABid("hydro");
         player.run(player.bareKey(player.home), "bid replace south 200 --deposit 5000");
 
-        assertGoesOnlyWhenGivenAgain(player, "bid replace south 501");
+        var raise = player.run(player.home, Set.of(Fault.BUSY), List.of("bid", "replace", "south", "501"));
+
+        assertThat(raise.exit()).isEqualTo(Exit.UNAVAILABLE.code());
+        assertThat(raise.err()).contains("nothing was sent or stored");
+        assertThat(player.run(player.home, "bid replace south 501").out()).contains("501.00");
     }
 
     @Test
-    void norIfTheReadShowsANewListing() {
-        Player player = withABid("wind", 10_000);
-        player.postpone("lot,reserve,deposit\nsouth,1,1000");
+    void norIfANewListingTurnsUpMeanwhile() {
+        Player player = withABid("wind");
+        Trader trader = new Trader(venue.client(), AccountFolder.open(player.home));
+        Bids bids = trader.bids(player.auction());
+        venue.weather.whileAwaited(() -> {
+            player.postpone("lot,reserve,deposit\nsouth,1,1000");
+            var _ = trader.auctions();
+        });
 
-        assertGoesOnlyWhenGivenAgain(player, "bid replace south 501");
-    }
-
-    @Test
-    void norIfAnExposureInAnotherAuctionHeldItBack() {
-        Player player = withABid("solar", 1_500);
-        Path lots = venue.file("lot,reserve\nwest,1");
-        venue.ok("exchange", "list", lots, "--name", "limit", "--close", "+1h", "--collateral", "limit");
-        venue.ok("bid", "place", "west", "901", "--account", player.home, "--auction", "limit");
-        venue.ok("exchange", "credit", venue.file("account,amount\nsolar,9000"), "--reference", "more");
-
-        assertGoesOnlyWhenGivenAgain(player, "bid replace south 200 --deposit 600");
+        assertThatThrownBy(() -> venue.weather.with(Fault.BUSY, () -> bids.send(raise(501), Consent.NONE, Progress.NONE)))
+                .hasMessageStartingWith("nothing was sent or stored");
     }
 
     /** It would otherwise lie in the folder, for a desk to send later. */
     @Test
     void aChangeThatIsOnItsWayFollowsAPostponementWhateverTheNewRange() throws IOException {
-        Player player = withABid("tide", 10_000);
-        player.postpone("lot,reserve,deposit,highest\nsouth,1,500,300");
-        player.run(player.bareKey(player.home), "bid again");
+        Player player = withABid("tide");
+        Path other = player.bareKey(player.home);
+        AuctionInfo first = player.auction();
+        Caller justAfterItsRead = new Caller(Moment.now(), Duration.ZERO, _ -> {
+            if (player.auction().id().equals(first.id())) {
+                player.postpone("lot,reserve,deposit,highest\nsouth,1,500,300");
+                player.run(other, "bid again");
+            }
+            return Caller.Presence.WAITS;
+        });
 
-        player.run(player.home, Set.of(Fault.LATE_READ), List.of("bid", "replace", "south", "301"));
+        var _ = new Trader(venue.client(), AccountFolder.open(player.home))
+                .bids(first)
+                .send(raise(301), Consent.NONE, Progress.NONE, justAfterItsRead);
 
-        assertThat(Player.listed(player.run(player.bareKey(player.home), "bid list --json"), "state", "acknowledged"))
+        assertThat(Player.listed(player.run(other, "bid list --json"), "state", "acknowledged"))
                 .as(player::story)
                 .containsExactly("south 301");
     }
 
-    private static Player withABid(String name, int euros) {
-        Player player = new Player(venue, name, euros, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
-        assertThat(player.run(player.home, "bid place south 100").exit()).isZero();
-        return player;
+    private static Request raise(int euros) {
+        return new Request.Replace(List.of(new Repricing(BidName.of("south"), new Money(euros * 100L), Optional.empty())));
     }
 
-    private static void assertGoesOnlyWhenGivenAgain(Player player, String command) {
-        var slow = player.run(player.home, Set.of(Fault.BUSY), List.of(command.split(" ")));
-
-        assertThat(slow.exit()).as(player::story).isEqualTo(Exit.UNAVAILABLE.code());
-        assertThat(slow.err()).contains("nothing was sent or stored", "give it again");
-        assertThat(player.run(player.home, command).exit()).as(player::story).isZero();
+    private static Player withABid(String name) {
+        Player player = new Player(venue, name, 10_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+        assertThat(player.run(player.home, "bid place south 100").exit()).isZero();
+        return player;
     }
 }

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import java.util.concurrent.CompletableFuture;
 import gavel.client.Times;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -89,6 +90,8 @@ final class Weather implements SocketWatcher {
     private final Set<Held> everHeld = ConcurrentHashMap.newKeySet();
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
+    private volatile CompletableFuture<Void> awaited = CompletableFuture.allOf();
+    private volatile CompletableFuture<Void> meanwhile = awaited;
     private volatile boolean hasEntry;
     private volatile boolean hasCommitted;
     private volatile Thread trader = Thread.currentThread();
@@ -132,7 +135,7 @@ final class Weather implements SocketWatcher {
         if (read.matches() && faults.contains(Fault.LOST_READ)) {
             return false;
         }
-        if (read.matches() && faults.contains(Fault.BUSY) && !traderIsIn("awaitUnlessInOutage")) {
+        if (read.matches() && faults.contains(Fault.BUSY) && !hasBeenAwaited()) {
             request.fail(503, "it is busy", new byte[0]);
             return false;
         }
@@ -234,6 +237,20 @@ final class Weather implements SocketWatcher {
             hasCommitted = true;
         }
         return hasCommitted;
+    }
+
+    private boolean hasBeenAwaited() {
+        if (traderIsIn("awaitUnlessInOutage")) {
+            awaited.complete(null);
+            return meanwhile.isDone();
+        }
+        return false;
+    }
+
+    /** Validators that are {@link Fault#BUSY} stay so until this is done. It begins once the command waits for them. */
+    void whileAwaited(Runnable work) {
+        awaited = new CompletableFuture<>();
+        meanwhile = awaited.thenRunAsync(work, Thread::startVirtualThread);
     }
 
     private boolean traderIsIn(String method) {

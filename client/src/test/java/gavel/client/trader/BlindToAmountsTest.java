@@ -1,5 +1,12 @@
 package gavel.client.trader;
 
+import gavel.protocol.market.Disclosure;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Ties;
+import gavel.protocol.market.MarketRules;
+import java.math.BigInteger;
+import gavel.wire.Digest;
+import gavel.protocol.Listing;
 import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.withdraw;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,6 +39,8 @@ class BlindToAmountsTest {
     private interface Day {
         void play(PaperAuction auction, Machine main, long secret);
     }
+
+    private static final MarketRules LIMIT = new MarketRules(Ties.EARLIEST, Collateral.LIMIT, Disclosure.PUBLIC);
 
     private final PaperAuction auction = new PaperAuction();
     private final Machine main = auction.machine();
@@ -177,6 +186,36 @@ class BlindToAmountsTest {
                 .map(request -> main.plan(request, Consent.NONE))
                 .allMatch(plan -> !plan.isClean() && plan.onlyAmountsStopIt());
         assertThat(main.plan(withdraw("unknown"), Consent.NONE).onlyAmountsStopIt()).isFalse();
+    }
+
+    @Test
+    void orAnExposureInAnotherAuction() {
+        Words other = new Words(Digest.ZERO, 0);
+        other.apply(new Fact.Listed(new Listing("other", 1, LIMIT, List.of(Listing.Lot.named("west")))));
+        Funds spent = new Funds(money(1), BigInteger.valueOf(100), false, List.of(new UncommittedBooks(other)));
+
+        Planner.Planned plan = Planner.plan(with(main.setting(Way.CONFIRMED), spent, Optional.empty()), place("south", 50), Consent.NONE);
+
+        assertThat(plan.mistakes()).hasSize(1);
+        assertThat(plan.onlyAmountsStopIt()).isTrue();
+    }
+
+    @Test
+    void orARiseBesideAnExposureThatIsNotKnown() {
+        auction.market = LIMIT;
+        auction.postpone();
+        main.send(place("south", 100));
+        Setting known = main.setting(Way.CONFIRMED);
+        Setting unknown = with(known, known.funds(), Optional.of("it lacks a key"));
+
+        assertThat(Planner.plan(unknown, replace("south", 99), Consent.NONE).isClean()).isTrue();
+        Planner.Planned rise = Planner.plan(unknown, replace("south", 101), Consent.NONE);
+        assertThat(rise.unallowed()).hasSize(1);
+        assertThat(rise.onlyAmountsStopIt()).isTrue();
+    }
+
+    private static Setting with(Setting it, Funds funds, Optional<String> unreadExposure) {
+        return new Setting(it.view(), it.terms(), it.secrets(), it.deposit(), funds, it.timing(), it.unread(), it.unreadEarlier(), unreadExposure, it.writeOnly());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.TimeBounds;
@@ -74,6 +76,7 @@ final class PaperAuction {
 
     SigningKey key = SigningKey.generate(RANDOM);
     Money funds = money(10_000);
+    MarketRules market = MarketRules.DEFAULT;
     final Set<Sent> held = new LinkedHashSet<>();
 
     private final List<Listing> listings = new ArrayList<>();
@@ -106,11 +109,11 @@ final class PaperAuction {
     void postpone(long deposit, String... lots) {
         listings.add(new Listing(
                 "day",
-                timeNs + listings.size(),
+                timeNs + listings.size(), market,
                 Stream.of(lots)
                         .map(lot -> lot.equals("north")
-                                ? new Listing.Lot(lot, Optional.of(money(deposit)), money(10), money(400))
-                                : new Listing.Lot(lot, Optional.of(money(deposit)), Money.ZERO, Money.MAX))
+                                ? new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), money(10), money(400))
+                                : new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), Money.ZERO, Money.MAX))
                         .toList()));
     }
 
