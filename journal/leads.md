@@ -18,6 +18,3 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 - A key that is pressed in the page's form clears "That book will never count".
 - After the result, Python's `book()` lists an `unfunded` bid. TypeScript's `lines` says `stands` of a bid that is above its deposit or has no megawatts.
 - On a line with 1.1 s of delay, a desk's bid from an outage stayed `unconfirmed` for 100 s. It counted.
-- After a book, withdrawing an already withdrawn step by its old slot may use another line if its price was unchanged.
-- A desk's change that a new listing's range holds back may later be sent unasked. `Command.send` also turns to a new listing before it checks `onlyAmountsStopIt`.
-- 4.0.0's numbered rows may carry into a new listing without marks, where a later file could double them.

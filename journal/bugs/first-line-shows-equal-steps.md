@@ -8,6 +8,9 @@
 
 **Fix.** The lead goes by a hash that is never sent.
 
-**Cost.** None. An auction from before the upgrade keeps the old order, since its machines must agree with 4.0.0 on line 1, or a row would stand twice.
+**Cost.** None.
 
-**Test.** `BlindToAmountsTest.theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine`.
+**The second round.** At first an auction from before the upgrade kept the old order, and reused void bids' lines, in order to agree with 4.0.0 on line 1. But 4.0.0 gives that to the cheapest row, so there was nothing to agree with. Both now hold in every auction.
+Another tester then saw that the lead left a gap in the file's order. Where steps had two deposits in turn, that showed on which lots the prices had changed. The first row that looks like the lead now takes its place.
+
+**Test.** `BlindToAmountsTest.theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine`, `underTheOldRulesTooANewBidDoesNotTakeTheLineOfAVoidOneWithItsPrice` and `theOrderOfDepositsDoesNotShowWhichRowLeads`.

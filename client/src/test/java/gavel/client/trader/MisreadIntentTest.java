@@ -59,6 +59,31 @@ class MisreadIntentTest {
     }
 
     @Test
+    void aFileWithNoReadDoesNotDoubleStepsThatWerePlacedAgain() {
+        assertThat(afterAPostponementAndAFileWithNoRead(Edition.V5)).containsExactly("north 20", "north 30");
+    }
+
+    @Test
+    @ExpectedToFail(value = "their copies have no marks", withExceptions = AssertionError.class)
+    void norStepsFromBeforeTheUpgrade() {
+        assertThat(afterAPostponementAndAFileWithNoRead(Edition.V4)).containsExactly("north 20", "north 30");
+    }
+
+    private static List<String> afterAPostponementAndAFileWithNoRead(Edition first) {
+        PaperAuction paper = new PaperAuction(first);
+        Machine desk = paper.machine();
+        Machine other = paper.machine();
+        other.resend();
+        desk.send(place(wish("north", 30, "").onLine("1"), wish("north", 20, "").onLine("2")));
+        paper.rules = Edition.V5;
+        paper.postpone();
+        desk.send(PaperAuction.again());
+        other.hearOfTheListing();
+        other.send(Way.NEVER_READ, place("north", 30, 20));
+        return paper.standing();
+    }
+
+    @Test
     void aWithdrawalRowWithOneStepsLineAndAnothersAmountEndsNeither() {
         main.send(new Request.Book(List.of(wish("north", 30, "").onLine("1"))));
         main.send(new Request.Book(

@@ -87,7 +87,10 @@ final class PaperAuction {
     private long closeNs = Long.MAX_VALUE;
     private int machines;
 
-    final Edition rules;
+    /** Of the listings from now on. */
+    Edition rules;
+
+    private final Map<Listing, Edition> rulesOf = new HashMap<>();
 
     PaperAuction() {
         this(Edition.NEWEST);
@@ -115,6 +118,7 @@ final class PaperAuction {
                                 ? new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), money(10), money(400))
                                 : new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), Money.ZERO, Money.MAX))
                         .toList()));
+        rulesOf.put(listings.getLast(), rules);
     }
 
     /** A planned change, which only later listings take. */
@@ -286,6 +290,12 @@ final class PaperAuction {
 
         Planner.Planned plan(Request request, Consent consent) {
             return Planner.plan(setting(Way.CONFIRMED), request, consent);
+        }
+
+        /** It learns of the present listing, and of no entry. */
+        void hearOfTheListing() {
+            known = List.copyOf(listings);
+            facts(id()).add(new Fact.Listed(listings.getLast()));
         }
 
         void resend() {
@@ -470,14 +480,14 @@ final class PaperAuction {
             List<Words> all = known.stream()
                     .map(listing -> {
                         Words words = new Words(listing.id(CLUSTER), 0);
-                        words.lines().setHasMarks(LotHistory.hasMarks(rules));
+                        words.lines().setHasMarks(LotHistory.hasMarks(rulesOf.get(listing)));
                         facts(words.auction()).forEach(words::apply);
                         return words;
                     })
                     .toList();
             AuctionInfo info =
                     new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
-            return new View(info.under(rules), all, Optional.of(key.verifyingKey()), keys);
+            return new View(info.under(rulesOf.get(known.getLast())), all, Optional.of(key.verifyingKey()), keys);
         }
 
         private List<Fact> facts(Digest auction) {
