@@ -1,7 +1,5 @@
 package gavel.cli;
 
-import gavel.client.trader.Request;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
@@ -13,12 +11,14 @@ import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Sealer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -229,11 +229,16 @@ class MegawattBidsTest {
     void earlierBooksAreReadFromTheDiskOnlyForARepeat() {
         list("limit");
         String rows = "lot,amount,quantity,reference,line\n";
-        gives(0, "bid set " + venue.file(rows + "quarter,6,1,gone,1\nquarter,7,1,,2\n" + "hour,0.01,1,,\n".repeat(1_000)));
+        gives(
+                0,
+                "bid set "
+                        + venue.file(rows + "quarter,6,1,gone,1\nquarter,7,1,,2\n" + "hour,0.01,1,,\n".repeat(1_000)));
         gives(0, "bid set " + venue.file(rows + "hour,5,1,,"));
 
-        assertThat(Stream.of("6,1,gone,", "6,1,gone,1", "6,1,,1", "7,1,,", "7,1,,2")).allMatch(this::readsEarlierBooksFor);
-        assertThat(Stream.of("6,1,other,", "6,1,other,1", "6,1,,", "7,1,,3", "8,1,,")).noneMatch(this::readsEarlierBooksFor);
+        assertThat(Stream.of("6,1,gone,", "6,1,gone,1", "6,1,,1", "7,1,,", "7,1,,2"))
+                .allMatch(this::readsEarlierBooksFor);
+        assertThat(Stream.of("6,1,other,", "6,1,other,1", "6,1,,", "7,1,,3", "8,1,,"))
+                .noneMatch(this::readsEarlierBooksFor);
     }
 
     private boolean readsEarlierBooksFor(String row) {

@@ -1,28 +1,28 @@
 package gavel.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Optional;
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.Money;
-import gavel.client.Moment;
-import gavel.client.trader.Trader;
-import gavel.client.trader.Request;
-import gavel.client.trader.Repricing;
-import gavel.client.trader.Progress;
-import gavel.client.trader.Consent;
-import gavel.client.trader.Caller;
-import gavel.client.trader.Bids;
-import gavel.client.trader.BidName;
-import gavel.client.trader.AccountFolder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
+import gavel.client.Moment;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Caller;
+import gavel.client.trader.Consent;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Trader;
+import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,7 +65,8 @@ class StaleBoundTest {
             var _ = trader.auctions();
         });
 
-        assertThatThrownBy(() -> venue.weather.with(Fault.BUSY, () -> bids.send(raise(501), Consent.NONE, Progress.NONE)))
+        assertThatThrownBy(
+                        () -> venue.weather.with(Fault.BUSY, () -> bids.send(raise(501), Consent.NONE, Progress.NONE)))
                 .hasMessageStartingWith("nothing was sent or stored");
     }
 
@@ -93,11 +94,13 @@ class StaleBoundTest {
     }
 
     private static Request raise(int euros) {
-        return new Request.Replace(List.of(new Repricing(BidName.of("south"), new Money(euros * 100L), Optional.empty())));
+        return new Request.Replace(
+                List.of(new Repricing(BidName.of("south"), new Money(euros * 100L), Optional.empty())));
     }
 
     private static Player withABid(String name) {
-        Player player = new Player(venue, name, 10_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+        Player player = new Player(
+                venue, name, 10_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
         assertThat(player.run(player.home, "bid place south 100").exit()).isZero();
         return player;
     }

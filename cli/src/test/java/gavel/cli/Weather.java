@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import java.util.concurrent.CompletableFuture;
 import gavel.client.Times;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;

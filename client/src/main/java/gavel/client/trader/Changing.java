@@ -329,8 +329,9 @@ final class Changing {
         if (!finder.describes(name, line, numbered)) {
             return mistake(
                     name,
-                    Mistake.ofAmounts("the bid on " + line.id().lot()
-                            + " does not fit the rest of this row: if you mean it, name it by its reference or its slot"));
+                    Mistake.ofAmounts(
+                            "the bid on " + line.id().lot()
+                                    + " does not fit the rest of this row: if you mean it, name it by its reference or its slot"));
         }
         if (!claimed.add(line.id())) {
             return mistake(name, NAMED_TWICE);

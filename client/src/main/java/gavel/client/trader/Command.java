@@ -145,9 +145,7 @@ final class Command {
     private RuntimeException stoppedByItsAmounts(OwnAuction auction, Request request, Survey.Reading reading) {
         Planner.Planned now = auction.trader.stores.look(() -> plan(auction, request, reading, caller));
         var _ = auction.trader.stores.flush();
-        return now.isClean()
-                ? nothingSent(false, STOPPED_BY_THE_PAST)
-                : refusal(now, reading);
+        return now.isClean() ? nothingSent(false, STOPPED_BY_THE_PAST) : refusal(now, reading);
     }
 
     /** A read that a command gives up ends with its process, so the next try would get no further. */

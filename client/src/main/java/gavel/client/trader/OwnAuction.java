@@ -95,7 +95,9 @@ final class OwnAuction {
                 return false;
             }
             View view = view();
-            return wishes.stream().anyMatch(wish -> listing.mayHaveLeftOut(wish, view.marks(wish.lot(), wish.reference()), !listing.equals(store)));
+            return wishes.stream()
+                    .anyMatch(wish -> listing.mayHaveLeftOut(
+                            wish, view.marks(wish.lot(), wish.reference()), !listing.equals(store)));
         });
     }
 

@@ -39,8 +39,8 @@ final class Placing {
     private static final int NO_TWIN = -1;
 
     /** By what validators can tell of a lot's rows. */
-    private static final Comparator<Wish> LOOKS =
-            Comparator.comparing(Wish::reference).thenComparing(wish -> wish.deposit().orElse(Money.ZERO));
+    private static final Comparator<Wish> LOOKS = Comparator.comparing(Wish::reference)
+            .thenComparing(wish -> wish.deposit().orElse(Money.ZERO));
 
     /** @param deposit empty for any */
     private record Said(Ask amount, long name, Optional<Money> deposit) {}
@@ -209,7 +209,9 @@ final class Placing {
                         row,
                         line,
                         List.of(),
-                        Stream.concat(others.withItsAmount(wish, line).map(planner::ofAmounts).stream(), others.leftStanding(wish, line).stream())
+                        Stream.concat(
+                                        others.withItsAmount(wish, line).map(planner::ofAmounts).stream(),
+                                        others.leftStanding(wish, line).stream())
                                 .toList());
             }
         }
@@ -376,14 +378,17 @@ final class Placing {
                             wishes::get,
                             planner.setting.writeOnly()
                                     ? LOOKS
-                                    : LOOKS.thenComparing(
-                                            wish -> view.furtherLine(wish, NO_TWIN))));
+                                    : LOOKS.thenComparing(wish -> view.furtherLine(wish, NO_TWIN))));
         }
 
         /** The first row that looks like the lead takes its place, since a gap there would show which row that is. */
         private Stream<Integer> withFirst(int lead, List<Integer> rows) {
-            int alike = rows.stream().filter(row -> LOOKS.compare(wishes.get(row), wishes.get(lead)) == 0).findFirst().orElseThrow();
-            return Stream.concat(Stream.of(lead), rows.stream().filter(row -> row != alike).map(row -> row == lead ? alike : row));
+            int alike = rows.stream()
+                    .filter(row -> LOOKS.compare(wishes.get(row), wishes.get(lead)) == 0)
+                    .findFirst()
+                    .orElseThrow();
+            return Stream.concat(
+                    Stream.of(lead), rows.stream().filter(row -> row != alike).map(row -> row == lead ? alike : row));
         }
 
         private static String besideText(Wish wish, OwnBid other) {

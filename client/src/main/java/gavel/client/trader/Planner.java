@@ -456,7 +456,8 @@ final class Planner {
                 .map(range -> slip(
                         Slip.Kind.RANGE,
                         name + " " + amount,
-                        where.apply(amount + " is outside the lot's range of " + range))).map(this::ofAmounts);
+                        where.apply(amount + " is outside the lot's range of " + range)))
+                .map(this::ofAmounts);
     }
 
     /** Call it for every row before {@link #telling} for any. */
@@ -475,7 +476,8 @@ final class Planner {
         String problem = ("validators and the exchange see deposits, and %s is so near the amount that it gives the"
                         + " amount away. Choose a deposit that does not depend on the amount")
                 .formatted(deposit);
-        return Optional.of(ofAmounts(slip(Slip.Kind.DEPOSIT, lot + " " + amount + " " + deposit, where.apply(problem))));
+        return Optional.of(
+                ofAmounts(slip(Slip.Kind.DEPOSIT, lot + " " + amount + " " + deposit, where.apply(problem))));
     }
 
     /** Notes that other amounts would not have it. */
@@ -531,7 +533,8 @@ final class Planner {
                 .ifPresent(lack -> mistake(Optional.empty(), lack));
         setting.unreadExposure()
                 .filter(_ -> spends && needsFunds)
-                .map(why -> slip(Slip.Kind.UNREAD, "exposure", why)).map(slip -> hasLimit ? ofAmounts(slip) : slip)
+                .map(why -> slip(Slip.Kind.UNREAD, "exposure", why))
+                .map(slip -> hasLimit ? ofAmounts(slip) : slip)
                 .ifPresent(slip -> steps.replaceAll(step -> step.amount().isPresent() ? step.with(slip) : step));
         if (hasLimit && (together || drafts.keySet().containsAll(held.unknown()))) {
             exposure = Optional.of(Funds.capped(held.cents().add(together ? rise : held.rise(drafts.values(), true))));

@@ -1,10 +1,10 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.KeySecrets;
-import gavel.wire.Digest;
-import gavel.protocol.bid.Line;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
+import gavel.wire.Digest;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,7 +72,9 @@ final class Shortcut {
         long words = hash(wish.lot(), wish.ask());
         boolean byName = names.stream().anyMatch(name -> said.has(with(words, name)));
         boolean byLine = !wish.line().isEmpty() && said.has(with(words, Line.parse(wish.line())));
-        return said.has(words) || (byName && (wish.line().isEmpty() || byLine || mayBeVoid)) || (byLine && wish.isNamedByLine());
+        return said.has(words)
+                || (byName && (wish.line().isEmpty() || byLine || mayBeVoid))
+                || (byLine && wish.isNamedByLine());
     }
 
     /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
@@ -82,9 +84,13 @@ final class Shortcut {
         for (Fact fact : recent) {
             switch (fact) {
                 case Fact.Sealed it
-                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
+                when isSwept(it.entry(), revision) ->
+                    it.amount()
+                            .ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
                 case Fact.Found it
-                when isSwept(it.entry(), revision) -> it.amount().ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
+                when isSwept(it.entry(), revision) ->
+                    it.amount()
+                            .ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
                 default -> kept.add(fact);
             }
         }
@@ -111,7 +117,9 @@ final class Shortcut {
         long mark = row.mark(0);
         return mark == Entries.NO_MARK
                 ? LongStream.of(words)
-                : LongStream.of(with(words, KeySecrets.isOfAReference(mark) ? mark : Entries.NO_MARK), with(words, row.line(0, Digest.ZERO)));
+                : LongStream.of(
+                        with(words, KeySecrets.isOfAReference(mark) ? mark : Entries.NO_MARK),
+                        with(words, row.line(0, Digest.ZERO)));
     }
 
     private static long with(long hash, long name) {

@@ -1,21 +1,12 @@
 package gavel.client.trader;
 
-import gavel.protocol.market.Disclosure;
-import gavel.protocol.market.Collateral;
-import gavel.protocol.market.Ties;
-import gavel.protocol.market.MarketRules;
-import java.math.BigInteger;
-import gavel.wire.Digest;
-import gavel.protocol.Listing;
-import static gavel.client.trader.PaperAuction.verdicts;
-import static gavel.client.trader.PaperAuction.withdraw;
-import org.junit.jupiter.params.provider.EnumSource;
-import gavel.protocol.Edition;
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
+import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +14,15 @@ import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
+import gavel.protocol.Edition;
+import gavel.protocol.Listing;
 import gavel.protocol.bid.Line;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Ties;
+import gavel.wire.Digest;
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -147,15 +147,22 @@ class BlindToAmountsTest {
     }
 
     private static Line lineOfAFurtherBid(Machine desk) {
-        return desk.plan(place("south", 100), Consent.of(Slip.Kind.FURTHER)).drafts().getFirst().id().line();
+        return desk.plan(place("south", 100), Consent.of(Slip.Kind.FURTHER))
+                .drafts()
+                .getFirst()
+                .id()
+                .line();
     }
 
     @Test
     void theOrderOfDepositsDoesNotShowWhichRowLeads() {
         for (long secret = 11; secret < 20; secret++) {
-            assertAlike(10, secret, (_, desk, from) -> desk.send(new Request.Place(LongStream.range(0, 12)
-                    .mapToObj(row -> Wish.of("south", money(from + row), Optional.of(money(200 + row % 2)), ""))
-                    .toList())));
+            assertAlike(
+                    10,
+                    secret,
+                    (_, desk, from) -> desk.send(new Request.Place(LongStream.range(0, 12)
+                            .mapToObj(row -> Wish.of("south", money(from + row), Optional.of(money(200 + row % 2)), ""))
+                            .toList())));
         }
     }
 
@@ -181,11 +188,13 @@ class BlindToAmountsTest {
 
         assertThat(List.of(
                         place(wish("east", 40, "").onLine("2")),
-                        new Request.Withdraw(List.of(BidName.of("east", "").asking(Optional.of(money(41)), Optional.empty()))),
+                        new Request.Withdraw(
+                                List.of(BidName.of("east", "").asking(Optional.of(money(41)), Optional.empty()))),
                         withdraw(slot)))
                 .map(request -> main.plan(request, Consent.NONE))
                 .allMatch(plan -> !plan.isClean() && plan.onlyAmountsStopIt());
-        assertThat(main.plan(withdraw("unknown"), Consent.NONE).onlyAmountsStopIt()).isFalse();
+        assertThat(main.plan(withdraw("unknown"), Consent.NONE).onlyAmountsStopIt())
+                .isFalse();
     }
 
     @Test
@@ -194,7 +203,8 @@ class BlindToAmountsTest {
         other.apply(new Fact.Listed(new Listing("other", 1, LIMIT, List.of(Listing.Lot.named("west")))));
         Funds spent = new Funds(money(1), BigInteger.valueOf(100), false, List.of(new UncommittedBooks(other)));
 
-        Planner.Planned plan = Planner.plan(with(main.setting(Way.CONFIRMED), spent, Optional.empty()), place("south", 50), Consent.NONE);
+        Planner.Planned plan = Planner.plan(
+                with(main.setting(Way.CONFIRMED), spent, Optional.empty()), place("south", 50), Consent.NONE);
 
         assertThat(plan.mistakes()).hasSize(1);
         assertThat(plan.onlyAmountsStopIt()).isTrue();
@@ -208,14 +218,25 @@ class BlindToAmountsTest {
         Setting known = main.setting(Way.CONFIRMED);
         Setting unknown = with(known, known.funds(), Optional.of("it lacks a key"));
 
-        assertThat(Planner.plan(unknown, replace("south", 99), Consent.NONE).isClean()).isTrue();
+        assertThat(Planner.plan(unknown, replace("south", 99), Consent.NONE).isClean())
+                .isTrue();
         Planner.Planned rise = Planner.plan(unknown, replace("south", 101), Consent.NONE);
         assertThat(rise.unallowed()).hasSize(1);
         assertThat(rise.onlyAmountsStopIt()).isTrue();
     }
 
     private static Setting with(Setting it, Funds funds, Optional<String> unreadExposure) {
-        return new Setting(it.view(), it.terms(), it.secrets(), it.deposit(), funds, it.timing(), it.unread(), it.unreadEarlier(), unreadExposure, it.writeOnly());
+        return new Setting(
+                it.view(),
+                it.terms(),
+                it.secrets(),
+                it.deposit(),
+                funds,
+                it.timing(),
+                it.unread(),
+                it.unreadEarlier(),
+                unreadExposure,
+                it.writeOnly());
     }
 
     @Test

@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.market.Collateral;
-import gavel.protocol.market.MarketRules;
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.TimeBounds;
@@ -26,6 +24,8 @@ import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
@@ -112,11 +112,22 @@ final class PaperAuction {
     void postpone(long deposit, String... lots) {
         listings.add(new Listing(
                 "day",
-                timeNs + listings.size(), market,
+                timeNs + listings.size(),
+                market,
                 Stream.of(lots)
                         .map(lot -> lot.equals("north")
-                                ? new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), money(10), money(400))
-                                : new Listing.Lot(lot, Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT), Money.ZERO, Money.MAX))
+                                ? new Listing.Lot(
+                                        lot,
+                                        Optional.of(money(deposit))
+                                                .filter(_ -> market.collateral() == Collateral.DEPOSIT),
+                                        money(10),
+                                        money(400))
+                                : new Listing.Lot(
+                                        lot,
+                                        Optional.of(money(deposit))
+                                                .filter(_ -> market.collateral() == Collateral.DEPOSIT),
+                                        Money.ZERO,
+                                        Money.MAX))
                         .toList()));
         rulesOf.put(listings.getLast(), rules);
     }
