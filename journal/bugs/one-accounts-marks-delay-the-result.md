@@ -19,9 +19,17 @@ These are seconds in `Standings.of`, for one key and one lot of made-up entries.
 
 The pages take 1.5 to 3 s more. 8.5 million is the manual's allowance with as many changes, a withdrawal of each bid, and a million more.
 
+Real processes are slower. Two validators with 2,800 MiB shared four cores, and one account sent 2.5 million bids in sets and 2.7 million withdrawals, with random marks and dates.
+These are one run each, at a load of 116 and 41 at the close. The day that first showed the bug was not run again.
+
+| seconds after the close | before | after |
+| --- | --- | --- |
+| rows | 39.3 | 23.0 |
+| settlement | 47.2 | 27.7 |
+
 **Cost.** A lot's mapped files take about 150 bytes for each entry while it is judged, where they took 100.
 
-**What is left.** Only the room bounds the job. Several such accounts, or one with liars' lanes, can still pass 30 s, and so can one on slower cores. These would not bound it either, and were not built:
+**What is left.** Only the room bounds the job. At that rate the same account would pass 30 s if it also sent its changes, and so would several, or one with liars' lanes. These would not bound it either, and were not built:
 
 | idea | why not |
 | --- | --- |
