@@ -85,12 +85,26 @@ final class ServerLoop {
                 router.handle(request);
             }
         });
-        if (request.method().equals(HttpMethod.POST)) {
+        boolean isPost = request.method().equals(HttpMethod.POST);
+        if (isPost && !isRead(request.uri())) {
             route.run();
+        } else if (isPost) {
+            request.pause();
+            Runnable resumed = () -> {
+                route.run();
+                request.resume();
+            };
+            if (!reads(caller).offer(caller, 1, resumed)) {
+                resumed.run();
+            }
         } else if (!reads(caller).offer(caller, 1, route)) {
             caller.refusedAsBusy();
             route.run();
         }
+    }
+
+    static boolean isRead(String address) {
+        return address.contains("/account-entries");
     }
 
     private Charge beginCharge(Caller caller, HttpServerRequest request) {
