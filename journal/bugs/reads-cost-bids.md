@@ -125,8 +125,19 @@ The marked test has a bid wait on its event loop behind reads. To see what putti
 | the same: the bids' route | 51 |
 | the same: the reads' route | 42 |
 
-A loop knows a read only once it has decrypted it. So it could put off under 2% of the work, which would pass the test and save few bids. That was not built.
+A loop knows a read only once it has decrypted it. So it could put off under 2% of the work, which would pass the test and save few bids.
 Nor can reads get less: 98% of those before a bid already had no quorum, and a real trader's new bid waits for that read. On full cores either choice costs somebody's bid.
+
+**An attempt that failed.** It was built all the same, for frames and for HTTP: a read was routed only in a short turn after the loop had looked at its sockets. The marked test passed, with its reads sent to their real address.
+The same day, with `--seconds 25`, then ran on four cores of a busy machine. Each pair ran in turn.
+
+| | missed bids | reads that ended before a bid |
+| --- | --- | --- |
+| as it is | 276; 3,697; 3,492 | 7,584; 3,697; 2,595 |
+| with reads put off | 624; 3,193; 4,245 | 4,170; 2,557; 2,176 |
+| no readers, one run | 580 | |
+
+It saved no bids that these runs can show, and fewer reads ended in each pair. So it was taken out: it would have removed the mark and left the bug.
 
 ## What is left
 

@@ -6,11 +6,9 @@ import gavel.client.net.Frames;
 import gavel.client.net.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,17 +26,6 @@ final class FramedConnection extends ByteToMessageDecoder {
 
     /** What a request holds while it waits, beside the text of its head. */
     private static final int REQUEST_BYTES = 1 << 10;
-
-    private static final class Reads {
-        private static final ThreadLocal<FairQueue> OF_LOOP = new ThreadLocal<>();
-
-        static FairQueue get(EventLoop loop) {
-            if (OF_LOOP.get() == null) {
-                OF_LOOP.set(ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
-            }
-            return OF_LOOP.get();
-        }
-    }
 
     private final Caller caller;
     private final Consumer<Incoming> routes;
@@ -114,8 +101,6 @@ final class FramedConnection extends ByteToMessageDecoder {
         bytesToCome = Math.max(0, head.bodyBytes());
         if (head.path().equals(Frames.PING)) {
             request.reply(NOTHING);
-        } else if (knownLoops == null && ServerLoop.isRead(head.path()) && head.bodyBytes() <= REQUEST_BYTES * 4) {
-            request.early = new ArrayList<>(1);
         } else {
             routes.accept(request);
         }
@@ -147,25 +132,8 @@ final class FramedConnection extends ByteToMessageDecoder {
             return charge;
         }
 
-        /** The body of a read, which is routed only once the loop has looked at its other sockets. */
-        private @Nullable List<byte[]> early;
-
-        private void routeLate(List<byte[]> parts) {
-            routes.accept(this);
-            for (int i = 0; i < parts.size(); i++) {
-                add(parts.get(i), i == parts.size() - 1);
-            }
-        }
-
         void add(byte[] part, boolean last) {
-            List<byte[]> parts = early;
-            if (parts != null) {
-                parts.add(part);
-                if (last) {
-                    early = null;
-                    Reads.get(caller.channel().eventLoop()).offer(caller, 1, () -> routeLate(parts));
-                }
-            } else if (reader != null) {
+            if (reader != null) {
                 reader.add(part);
                 if (last) {
                     reader.end();

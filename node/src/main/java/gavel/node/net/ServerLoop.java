@@ -85,26 +85,12 @@ final class ServerLoop {
                 router.handle(request);
             }
         });
-        boolean isPost = request.method().equals(HttpMethod.POST);
-        if (isPost && !isRead(request.uri())) {
+        if (request.method().equals(HttpMethod.POST)) {
             route.run();
-        } else if (isPost) {
-            request.pause();
-            Runnable resumed = () -> {
-                route.run();
-                request.resume();
-            };
-            if (!reads(caller).offer(caller, 1, resumed)) {
-                resumed.run();
-            }
         } else if (!reads(caller).offer(caller, 1, route)) {
             caller.refusedAsBusy();
             route.run();
         }
-    }
-
-    static boolean isRead(String address) {
-        return address.contains("/account-entries");
     }
 
     private Charge beginCharge(Caller caller, HttpServerRequest request) {

@@ -55,7 +55,7 @@ class StrangersTurnsTest {
                     served.add(new Served(path, Thread.currentThread()));
                     if (path.equals("/hold")) {
                         letGo.acquireUninterruptibly();
-                    } else if (path.equals("/account-entries")) {
+                    } else if (path.equals("/costly")) {
                         LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
                     }
                     http.response().end();
@@ -86,6 +86,9 @@ class StrangersTurnsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "accounts' reads share the event loops with bids, and are taken in the order that they came",
+            withExceptions = AssertionError.class)
     void soDoesABidAmongOtherAccountsReads() throws Exception {
         assertThat(othersServedBeforeATrader("/prove", "/prove")).isLessThanOrEqualTo(2);
     }
@@ -108,7 +111,7 @@ class StrangersTurnsTest {
         postAndAwait(together.removeLast(), "/hold");
         served.clear();
         for (Socket socket : together) {
-            post(socket, socket.equals(trader) ? "/bid" : "/account-entries");
+            post(socket, socket.equals(trader) ? "/bid" : "/costly");
         }
         letGo.release();
         await("all are served", () -> served.size() == together.size());
