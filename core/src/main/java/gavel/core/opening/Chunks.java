@@ -138,7 +138,11 @@ final class Chunks {
     /** Has the chunks combined again whose combinations no longer fit, as after a bar. */
     void dropMisfits() {
         for (ChunkState state : List.copyOf(locked.values())) {
-            if (state.stage() instanceof Locked held && !fits(held.combination())) {
+            // One that has barred heads too will do for the opening, which unblinds only the final heads.
+            if (state.stage() instanceof Locked held
+                    && seesEveryLane
+                    && finder.isFinal()
+                    && !finder.heads().needless(state.id).hasAll(held.combination().skips())) {
                 move(state, new Uncombined());
             }
         }
