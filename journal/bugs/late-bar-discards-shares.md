@@ -21,6 +21,9 @@ An account that bids through the day is in nearly every chunk. The bound on wait
 `Inbox` now keeps such requests, up to 384 of each peer, and brings them back when the combination is dropped.
 
 **Left.** The tester's day then had its result after 21.6 s, in one run on quiet cores. A run of 422,000 bids on cores that others also used took 36 s. Combining again still takes time for every head of the day,
-which a test that is expected to fail shows. Ending that would take opening from the old combinations, and replacing them as evidence afterwards. That is untried.
+which a test that is expected to fail shows. Ending that would take opening from the old combinations, and replacing them as evidence afterwards.
+
+**An attempt that failed.** Its first half was built: a bar dropped no combination. The marked test passed. But two cases of `BarredBidsTest` failed, since the stored evidence then had 66 heads where 2 may be, so an auditor could open the barred bids.
+The second half was not built. Combining again after the result needs 14 validators for longer than the result does, and until then there is either no export or one that leaks. So it was taken out.
 
 **Test.** `LateBarTest`. The tester's version counted the shares that were sent after the order. They are still sent, so it now counts those that are made.

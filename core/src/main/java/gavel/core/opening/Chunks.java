@@ -138,11 +138,7 @@ final class Chunks {
     /** Has the chunks combined again whose combinations no longer fit, as after a bar. */
     void dropMisfits() {
         for (ChunkState state : List.copyOf(locked.values())) {
-            // One that has barred heads too will do for the opening, which unblinds only the final heads.
-            if (state.stage() instanceof Locked held
-                    && seesEveryLane
-                    && finder.isFinal()
-                    && !finder.heads().needless(state.id).hasAll(held.combination().skips())) {
+            if (state.stage() instanceof Locked held && !fits(held.combination())) {
                 move(state, new Uncombined());
             }
         }
