@@ -10,7 +10,8 @@
 
 **Cost.** That read is as long as the shard. It is made only where the command failed before.
 
-**A confidential auction has no such fix.** A trader may not see the other rows, and without them nothing proves that it has been shown all of its own. One validator may be a liar, who could leave a won lot out.
-The certified charge is a total, which misses a lot that was won for nothing. So the command still says that the bids are archived, until 2q - n administrators have run `archive` as the upgrade asks.
+**A confidential auction is still open.** A trader may not see the other rows, so the command says that the bids are archived, until 2q - n administrators have run `archive` as the upgrade asks.
+The first argument was that no fix exists, since one validator could leave a won lot out. A second reader, a model, rejected it. One validator can prove each of the account's own rows, and the certified charge
+would show whether any with a price is missing. That is untried.
 
-**Test.** `WinnersAtOneValidatorTest`.
+**Test.** `WinnersAtOneValidatorTest`, whose second case is expected to fail.
