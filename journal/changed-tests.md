@@ -172,3 +172,52 @@ Three tests pinned exit code 1 for [the repeat of a withdrawal by reference](bug
 | `repeats.txt`, "a bid after a withdrawal takes its line" | 0 and the withdrawn bid, and that machine must then see the new one |
 
 The oracle's model [changed in three places](oracle.md#thirteen-histories-traced).
+
+## A fourth reading
+
+A second reader, a model that wrote none of them, read the changes to tests since ee62a713.
+
+| test | verdict |
+| --- | --- |
+| the three on a repeated withdrawal | rightly changed. 4.0.0's manual gives exit code 0 when all is receipted and stands |
+| the oracle's `Change.mayFail` | as strict. A confirmed amount must still stand |
+| `Manual.untouched` | as strict. No bid changes on such a lot, so it cannot show half a book |
+| `Placement.isUnlistedTwin` | a fair reading of "a file that lists both". It excuses one refusal, and allows no other bids to stand |
+| each of the oracle's listings closes a second later | no check changed |
+| `ModelDifferencesTest` | each of the seven fails by itself. They share one mark, so six could change unseen |
+| the manual on a numbered row | the model is unchanged, and the row still gives way to another machine's change of its line, as in 4.0.0 |
+| `OvertakenOrdersTest`, `BarsTest`, `HeldBarsTest` | as strict. Crossing is still tested under both editions, and the older date has its own case |
+| `ArchivesTest`, the damaged store | stricter. It fails if the folder is deleted at an ordinary start, which was run |
+| the handover tests call `validator accept` | a new step for administrators, with the same assertions |
+| the simulator's bid in the wrong shard | stricter. The old model asked for shares of a refused bid, and the new one forbids opening it |
+| the simulator's small allowances | no check went. But one seed in twelve now means another day, with at most three bids for each account |
+| `AddedLotsTest` | as strict. It is the same boundary, with five entries to a lot in place of two |
+| `CommitsTest`, a commit ahead of its members | stricter |
+| `StandbyTest`, stopped books, and `VoidedChangesTest`, a new amount | each gained a step as it lost its mark. Both histories also pass without it |
+| `StaleBoundTest`, the first | the same assertions, with other amounts |
+| `BlindToAmountsTest`, a lot's lowest line | twelve tries in place of eight, under both editions. A fixed order fails with any number |
+
+The others only lost a mark, gained cases, moved a helper or followed a signature.
+
+### The reverted attempts
+
+The same reader built each attempt at its own commit, and ran it.
+
+| attempt | what the run showed |
+| --- | --- |
+| doubting a backdated order | as told. Only the case with a bare quorum fails |
+| a wider margin for an untold slew | as told. In an hour without a read, a change lost to one from a minute before it. It wins since the revert |
+| a sweep that ends a plain bid | as told. The marked test for a lot's withdrawal passes, and a list after it shows the ended bid |
+| a withdrawal by the words' mark | as told. The marked test passes, and in the other order both bids stand |
+| steps dealt at random | as told |
+| a credit limit by each validator's count | as told, with three findings. It was known beforehand to need an agreed figure, and the design with one is untried |
+| a limit on heads | both new cases fail. The tests hand it the count, so its counting was compiled and never checked |
+| two ways to keep room for lone withdrawals | as told, with four and nine cases |
+| counting certified bids | as told |
+| opening from old combinations | as told. Eight cases of `LateBarTest` fail too. It is half of a design |
+| marks for old steps | as told |
+| waiting for one brisk reply | as told. The liar held the reader in three runs of four |
+| putting reads off | the marked test passes. The days were not run again, and cannot judge it: one with no readers missed more bids than one with them. So the revert rests on the profile alone |
+
+The argument that [`bid send` must read every earlier row](bugs/load-standby-cannot-withdraw-in-time.md) holds as far as it goes, and nothing was built.
+The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven validators could vouch for the hashes of a listing's pieces, which needs a new request and no stored format.

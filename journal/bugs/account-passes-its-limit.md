@@ -32,4 +32,7 @@ To count certified batches before they are firm was built too, and reverted ("Tr
 It passed the first marked case of `ChangesTest`, and failed the second, where two bids are proposed together. Voters could refuse the second of those,
 but that would stop its lane, with everyone else's bids. Any trader could so stop every lane.
 
+**A second reader,** a model, finds that a fix exists. A validator could announce before it looks: it sends the signed entries to a quorum, which notes their slots and answers with all that it has noted for that account.
+It takes them only if those fit. Of any that race, the last to announce sees all the others, and no lane stops. That costs a round trip and early checks of signatures, and two bids that race for the last place may both be turned away. It has not been built.
+
 **Test.** `ChangesTest.aBidThatAnotherValidatorHasJustTakenCountsAgainstTheAllowance` and `soDoesOneThatAnotherValidatorIsTakingAtThatMoment` are expected to fail.

@@ -10,4 +10,6 @@ Its `bid again` must place the bid in the one and not in the other. To refuse in
 **Validators could.** They would have to take, receipt and refill entries for a listing whose lanes have ended, or keep them in the control log, with limits against floods in either case.
 And a folder could no longer take a cancelled listing as complete once it has read it. That is a new protocol, and **it was not attempted.**
 
+**A second reader,** a model, agrees that no client can, and found no smaller fix at the validators.
+
 **Test.** `FormerLimitsTest.anotherMachineDoesNotPlaceABidThatWasWithdrawnBetweenListings`, which is marked.

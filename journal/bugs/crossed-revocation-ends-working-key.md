@@ -15,4 +15,7 @@ Its command has then said that it may miss, and must be given again.
 
 **Cost.** If a clock went back between the two commands, and the second reached too few, it now does nothing until it is repeated. If the second has the older date and is logged first, the first still crosses it, since that one may have been promised.
 
+**A second reader,** a model, checked the argument against `UrgentOrders` and `ControlLog.hold`, and agrees: no order that the exchange was told will hold is lost.
+4.0.0's sentence that neither key is admitted is no longer true, and the cost above is the case where that was the safer outcome.
+
 **Tests.** `HeldBarsTest.evenIfItWasLoggedFirstAndTheOtherCameAfterIt`, the case after it, and `OvertakenOrdersTest.unlessTheOneThatComesSecondHasTheOlderDate`.

@@ -15,4 +15,6 @@
 
 A full shard's 9 million bids, each withdrawn alone, would need 16 GB for headers. So no sharing of 2,800 MiB does it. Headers would have to leave the heap, which is a new design of the lanes.
 
+**A second reader,** a model, agrees with the sum, which is for two headers of 900 bytes. Making withdrawals wait to share a batch would only move the limit too.
+
 **Test, expected to fail.** `RoomTest.inAFullShardAHundredTradersCanWithdrawTheirBidsOneByOne`.

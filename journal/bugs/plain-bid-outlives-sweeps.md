@@ -11,4 +11,6 @@ with the same bytes, and the book's read shows it in neither. The book must end 
 But `bid list` then showed the ended bid as standing. Clients cannot simply follow, since they know only the receipt's stamp, and the tally goes by one that can be earlier. Near the sweep's date a list would have to stay in doubt until the result.
 That needs a new state in Java and in TypeScript, and a matching rule for deposits at the validators. None of it was built.
 
+**A second reader,** a model, agrees, as long as plain bids are taken. To refuse them in new auctions would end the fault, and stop every program that seals them.
+
 **Tests.** `FormerLimitsTest.aBookEndsAPlainBidThatNoReadHasShown` and `aProgramsWithdrawalOfALotEndsAPlainBid`, both marked.

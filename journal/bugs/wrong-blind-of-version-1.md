@@ -19,4 +19,6 @@ Preferring proved blinds when a quorum has them would pass the test, whose hones
 
 **What avoids it.** Upgrade from 1.2.0 while no auction is open. Auctions listed by 2.0.0 or later have [proved blinds](../proved-blinds.md).
 
+**A second reader,** a model, found no fix that keeps such an auction's rules. So it is that rule for releases which stands in the way, and no impossibility.
+
 **Test.** `BlindsTest.theReleaseOpensEverythingEvenIfABlindOfVersion1IsWrong`, which is expected to fail.
