@@ -128,4 +128,17 @@ The *load* is the scripts' Java program. Its copy seals bids and changes on date
 | `stress-known-19-small-heap` | `SmallHeapTest` | all, counting entries |
 | `stress-refill-runs-out-of-memory` | `SmallHeapTest` | all its steps. It checks that owners are fetched in turn, and not the heap |
 
+### Run again, or for the first time
+
+These ran on ee62a713 (E) and cb1e7df5 (F), with no controls, on 4 cores that were not theirs alone. The machine's load was 90 to 160, and tests shared those cores in E's runs.
+
+| script | exit code | seen, and its known issue |
+| --- | --- | --- |
+| `stress-known-2-restarts-at-close` | E: 1 | 21 validators acknowledged only 86 of 3,000 bids, so they were starved before any restart, and the run shows nothing of one. Its issue is the first under "Starts", with `HeaderIndexTest` |
+| `stress-known-7-old-bids-overtaken` | E: 1, F: 1 | 9,616 and 7,360 of 10,105 early bids missed. In F some were sent 4 s before the slowing began, and 152 of 400 accounts got none in. That fits the issue of an overload, with `OverloadTest`, but the requests were not traced |
+| `stress-known-10-large-traders-shut-out` | E: 1 | 1,537 of 3,750 again. It is the first issue under "Room", with `RoomTest` |
+| `operator-known-bugs`, case 21 | E: 1 | no result once three of four disks were replaced at once. It is a limit of the promises, with `TooManyDisksTest` |
+| `client-told-withdrawn-then-wins` | F: 2, F: 0 | A withdrawn bid can no longer be replaced, so the adapted script places a new one. The withdrawal's receipt is lost with the cache, and validators pause between the read and the sending. The repeat was acknowledged, and won |
+| `newcomer-starves-in-rush` | F: 0 | all four commands had receipts, in 2.6 to 4.3 s. It ran smaller, with 4 validators on one core and 1,500 bids a second from 1,000 accounts. That size was not shown to fail on an old release |
+
 The long soak and the outside client's own scenarios have not run.

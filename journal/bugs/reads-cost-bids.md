@@ -137,7 +137,7 @@ The same day, with `--seconds 25`, then ran on four cores of a busy machine. Eac
 | with reads put off | 624; 3,193; 4,245 | 4,170; 2,557; 2,176 |
 | no readers, one run | 580 | |
 
-It saved no bids that these runs can show, and fewer reads ended in each pair. So it was taken out: it would have removed the mark and left the bug.
+It saved no bids that these runs can show, and fewer reads ended in each pair. They are too noisy to judge it, since the day without readers missed more than one with them. It was taken out because the profile says that it can save little.
 
 ## What is left
 
