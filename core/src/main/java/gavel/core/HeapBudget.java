@@ -5,12 +5,14 @@ import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
  * that is held. Batches are fetched from the top down, so an auction's size is known before it takes that memory.
  */
 final class HeapBudget {
+    /** An upgrade must not put a process past its limit with the lots that 4.0.0 took. */
+    private static final int ENTRIES_PER_OLD_LOT = 2;
 
     private final Self self;
     private final Collection<AuctionRun> runs;
@@ -34,7 +38,7 @@ final class HeapBudget {
 
     /** Call it often. */
     void apportion(int accounts) {
-        self.heapSpace().apportion(accounts, lots(), room.heapBytes());
+        self.heapSpace().apportion(accounts, lots(_ -> true), room.heapBytes());
     }
 
     /** What is left of the limit. It is negative if peers have certified more than this process would have voted for. */
@@ -166,18 +170,16 @@ final class HeapBudget {
     }
 
     private int lotsWeight() {
-        return ShardLimits.ENTRIES_PER_LOT
-                * Math.max(
-                        0,
-                        lots()
-                                + keptLots.getAsInt()
-                                - ShardLimits.freeLotsIn(self.host().heapBytes()));
+        int free = ShardLimits.freeLotsIn(self.host().heapBytes());
+        int all = Math.max(0, lots(_ -> true) + keptLots.getAsInt() - free);
+        int old = Math.max(0, lots(rules -> !rules.has(Edition.V5)) - free);
+        return ShardLimits.ENTRIES_PER_LOT * (all - old) + ENTRIES_PER_OLD_LOT * old;
     }
 
-    private int lots() {
+    private int lots(Predicate<Edition> listedUnder) {
         int lots = 0;
         for (AuctionRun run : runs) {
-            lots += run.auction().listing().lots().size();
+            lots += listedUnder.test(run.auction().rules()) ? run.auction().listing().lots().size() : 0;
         }
         return lots;
     }

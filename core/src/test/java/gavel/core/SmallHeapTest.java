@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import gavel.protocol.Edition;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
@@ -47,7 +48,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four whole validators in memory. The last has a heap for a few hundred entries, and the others are a quorum. */
 class SmallHeapTest {
-    private static final TestCluster KEYS = TestCluster.of(4, 3, 1);
     private static final int SMALL = 4;
     private static final long HEAP_BYTES = 540_000;
     private static final int LIMIT = ShardLimits.entriesIn(HEAP_BYTES);
@@ -66,6 +66,8 @@ class SmallHeapTest {
     private final List<Digest> auctions = new ArrayList<>();
     private final List<Fetched> fetches = new ArrayList<>();
     private BiPredicate<Peer, Message> withheld = (_, _) -> false;
+    private TestCluster keys = TestCluster.of(4, 3, 1);
+    private Set<Peer> outdated = Set.of();
     private Optional<Digest> heldBack = Optional.empty();
     private IntFunction<Listing.Lot> lotAt = lot -> Listing.Lot.named("lot-" + lot);
 
@@ -160,6 +162,21 @@ class SmallHeapTest {
         list(LOTS / 2, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isFalse();
         list(LOTS, Duration.ofHours(1));
+        assertThat(up.get(SMALL).outgrown()).isTrue();
+    }
+
+    @Test
+    void thoseThatAnEarlierReleaseTookCountAsTheyDidThen() {
+        hosts.values().forEach(NetworkedHost::crash);
+        hosts.clear();
+        up.clear();
+        keys = TestCluster.of(4, 3, 1, Edition.V4);
+        outdated = Set.of(new Peer(1, 0));
+        begin();
+
+        list(LIMIT / 3, Duration.ofHours(1));
+        assertThat(up.get(SMALL).outgrown()).isFalse();
+        list(LIMIT / 3, Duration.ofHours(1));
         assertThat(up.get(SMALL).outgrown()).isTrue();
     }
 
@@ -543,14 +560,14 @@ class SmallHeapTest {
                 "day-" + auctions.size(),
                 agenda.nowNs() + open.toNanos(),
                 IntStream.range(0, lots).mapToObj(lotAt).toList());
-        auctions.add(listing.id(KEYS.cluster()));
-        Sealer sealer = new Sealer(KEYS.cluster(), auctions.getLast());
+        auctions.add(listing.id(keys.cluster()));
+        Sealer sealer = new Sealer(keys.cluster(), auctions.getLast());
         return new Instruction.ListAuction(listing, sealer.reserves(Collections.nCopies(lots, Money.ZERO), random));
     }
 
     /** In the lanes of the three large ones, in turn. */
     private void bid(Digest auction, int bids) {
-        Sealer sealer = new Sealer(KEYS.cluster(), auction);
+        Sealer sealer = new Sealer(keys.cluster(), auction);
         var draft = new Sealer.Draft(new Sealer.Bidder(trader, 0), 0, Money.ZERO, Money.ZERO, Optional.empty());
         for (int batch = 0; batch < bids / BIDS_IN_A_BATCH; batch++) {
             up.get(1 + batch % 3)
@@ -571,7 +588,7 @@ class SmallHeapTest {
 
     private Order sign(Instruction instruction) {
         return Order.sign(
-                KEYS.cluster(), KEYS.exchange(), agenda.nowNs(), new Order.After(Long.MAX_VALUE, instruction));
+                keys.cluster(), keys.exchange(), agenda.nowNs(), new Order.After(Long.MAX_VALUE, instruction));
     }
 
     private void stop() {
@@ -582,6 +599,7 @@ class SmallHeapTest {
     private void start(int number, NavigableMap<byte[], byte[]> disk, boolean isFirst) {
         Peer self = new Peer(number, 0);
         NetworkedHost host = new NetworkedHost(agenda, random, disk, (to, message) -> send(self, to, message));
+        host.outdated = outdated;
         host.heapBytes = number == SMALL ? HEAP_BYTES : Long.MAX_VALUE;
         if (isFirst) {
             Validator.genesis(host);
@@ -590,10 +608,10 @@ class SmallHeapTest {
         up.put(
                 number,
                 new Validator(
-                        KEYS.cluster(),
+                        keys.cluster(),
                         self,
-                        KEYS.identity(number),
-                        KEYS.shares().get(number - 1),
+                        keys.identity(number),
+                        keys.shares().get(number - 1),
                         host));
         host.after(Duration.ZERO, up.get(number)::start);
     }
