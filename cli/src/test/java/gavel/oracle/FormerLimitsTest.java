@@ -121,6 +121,7 @@ class FormerLimitsTest {
         check("""
                 other sealer> add north 90 undated
                 other sealer> withdraw north
+                main> list
                 stands nothing
                 """);
     }
