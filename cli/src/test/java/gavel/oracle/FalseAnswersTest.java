@@ -180,4 +180,14 @@ class FalseAnswersTest {
                 stands nothing
                 """);
     }
+
+    @Test
+    void norOneWithTheAmountOfAWaitingBidAndAnotherReference() {
+        check("""
+                main> place north 20 a
+                postpone
+                other late_read> place north 20 b
+                stands nothing
+                """);
+    }
 }

@@ -138,12 +138,12 @@ final class Dating {
                 Optional.of(bid));
     }
 
-    /** Whether all that it gives way to is in a cancelled listing, so that the tally would let it stand. */
+    /** Whether all that it gives way to is in a cancelled listing, so that the tally would let it stand. Only a repeat is meant to. */
     private boolean givesWayInVain(Word bid) {
         LineView line = view.line(bid.id);
         return view.counts(bid)
                 && line.all().contains(bid)
-                && line.top().filter(top -> !top.saysTheSame(bid)).isPresent()
+                && line.top().filter(top -> !(view.isOneBid(bid, top) && top.saysTheSame(bid))).isPresent()
                 && line.above(bid).noneMatch(view::counts);
     }
 

@@ -26,6 +26,7 @@ final class Verdicts {
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
 
+    private static final String FOLLOWS = "its bid is void, but it is stored, and may yet reach a bid that another machine has placed anew";
     private static final String CONTESTED = "a later instruction for this bid has no receipt yet, so either may count";
     private static final String UNSEEN =
             "it was given while no quorum answered, and another machine's instruction overrides it";
@@ -307,7 +308,9 @@ final class Verdicts {
     /** A higher word that says the same is no override: two machines may have been given one file. */
     private Judged whyNot(LineView line, Word word) {
         List<Word> since = view.isAside(word) ? List.of(word) : line.downTo(word);
-        if (view.isVoid(word)) {
+        if (doubt.isPresent() && new VoidChange(view, word).mayCountUnseen()) {
+            return new Judged(Verdict.UNCONFIRMED, FOLLOWS);
+        } else if (view.isVoid(word)) {
             boolean mayCount =
                     VoidChange.of(view, word).filter(VoidChange::mayYetCount).isPresent();
             return new Judged(mayCount ? Verdict.UNCONFIRMED : Verdict.REFUSED, view.whyVoid(word));

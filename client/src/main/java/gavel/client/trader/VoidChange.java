@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.api.Reason;
 import gavel.client.trader.Origin.Reach;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
@@ -15,9 +16,7 @@ import java.util.stream.Stream;
 record VoidChange(View view, Word word) {
     static Optional<VoidChange> of(View view, Word word) {
         return Optional.of(new VoidChange(view, word))
-                .filter(it -> view.takesChanges()
-                        && view.isVoid(word)
-                        && (word.isUntimed() ? !word.reaches(Reach.NOTHING) : it.isDatedWithdrawal()));
+                .filter(it -> view.isVoid(word) && it.isChange());
     }
 
     /** The folder's words that a read may do something for: those that lack their dates, and the other void changes. */
@@ -91,8 +90,18 @@ record VoidChange(View view, Word word) {
                 .anyMatch(gap -> gap == 0 || gap == 1);
     }
 
+    /** Whether it could follow a bid that no read has shown, as when the folder lacks the new key. */
+    boolean mayCountUnseen() {
+        return (view.isVoid(word) || word.against.equals(Optional.of(Reason.KEY_REVOKED))) && isChange() && follows();
+    }
+
+    private boolean isChange() {
+        return view.takesChanges() && (word.isUntimed() ? !word.reaches(Reach.NOTHING) : isDatedWithdrawal());
+    }
+
+    /** The trader may have heard that an amount was refused, and rely on that. */
     private boolean follows() {
-        return isClear() && (word.isWithdrawal() || (word.reaches(Reach.ITS_REFERENCE) && view.age(word) == 0));
+        return isClear() && (word.isWithdrawal() || (word.reaches(Reach.ITS_REFERENCE) && view.age(word) == 0 && !word.hasFailed()));
     }
 
     private boolean isClear() {

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import java.util.Optional;
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
@@ -246,5 +247,31 @@ class DatingTest {
         }
         other.resend();
         assertThat(auction.standing()).isEqualTo(isEarlier ? List.of() : List.of("north 100"));
+    }
+
+    @Test
+    void anAmountThatWasRefusedForItsKeyFollowsNoBid() {
+        other.bids();
+        auction.revokeKey();
+        main.keys.add(auction.key);
+        main.send(place(wish("north", 100, "a")));
+        other.send(Way.OUTAGE, replace("a", 300));
+        other.hearOfRevokedKey();
+        other.keys.add(auction.key);
+        other.resend();
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void aWithdrawalThatMayYetFollowItsBidIsNotCalledRefused() {
+        Setting setting = main.setting(Way.OUTAGE);
+        Planner.Planned planned = Planner.plan(setting, withdraw("a"), Consent.NONE);
+        main.carryOut(Way.OUTAGE, setting, planned);
+        Words known = setting.view().present();
+        List<Word> sent = List.copyOf(known.unproven());
+        sent.forEach(word -> known.apply(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
+        View after = new View(setting.view().auction(), List.of(known), setting.view().key(), main.keys);
+        Verdicts told = new Verdicts(Optional.empty(), planned, sent, after, Optional.of("no key"), Optional.empty());
+        assertThat(verdicts(told.rows())).containsExactly(Verdict.UNCONFIRMED);
     }
 }

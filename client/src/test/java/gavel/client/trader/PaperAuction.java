@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.api.Reason;
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.TimeBounds;
@@ -312,6 +313,11 @@ final class PaperAuction {
         void resend() {
             Setting setting = setting(Way.CONFIRMED);
             var _ = carryOut(Way.CONFIRMED, setting, Planner.finishing(setting));
+        }
+
+        /** Validators refuse what it has stored under a key that has been revoked. */
+        void hearOfRevokedKey() {
+            view().present().unproven().forEach(word -> facts(id()).add(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
         }
 
         List<OwnBid> bids() {
