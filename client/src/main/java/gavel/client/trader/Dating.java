@@ -143,7 +143,9 @@ final class Dating {
         LineView line = view.line(bid.id);
         return view.counts(bid)
                 && line.all().contains(bid)
-                && line.top().filter(top -> !(view.isOneBid(bid, top) && top.saysTheSame(bid))).isPresent()
+                && line.top()
+                        .filter(top -> !(view.isOneBid(bid, top) && top.saysTheSame(bid)))
+                        .isPresent()
                 && line.above(bid).noneMatch(view::counts);
     }
 

@@ -26,7 +26,8 @@ final class Verdicts {
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
 
-    private static final String FOLLOWS = "its bid is void, but it is stored, and may yet reach a bid that another machine has placed anew";
+    private static final String FOLLOWS =
+            "its bid is void, but it is stored, and may yet reach a bid that another machine has placed anew";
     private static final String CONTESTED = "a later instruction for this bid has no receipt yet, so either may count";
     private static final String UNSEEN =
             "it was given while no quorum answered, and another machine's instruction overrides it";

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.protocol.api.Reason;
 import gavel.client.trader.Origin.Reach;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -15,8 +15,7 @@ import java.util.stream.Stream;
  */
 record VoidChange(View view, Word word) {
     static Optional<VoidChange> of(View view, Word word) {
-        return Optional.of(new VoidChange(view, word))
-                .filter(it -> view.isVoid(word) && it.isChange());
+        return Optional.of(new VoidChange(view, word)).filter(it -> view.isVoid(word) && it.isChange());
     }
 
     /** The folder's words that a read may do something for: those that lack their dates, and the other void changes. */
@@ -101,7 +100,9 @@ record VoidChange(View view, Word word) {
 
     /** The trader may have heard that an amount was refused, and rely on that. */
     private boolean follows() {
-        return isClear() && (word.isWithdrawal() || (word.reaches(Reach.ITS_REFERENCE) && view.age(word) == 0 && !word.hasFailed()));
+        return isClear()
+                && (word.isWithdrawal()
+                        || (word.reaches(Reach.ITS_REFERENCE) && view.age(word) == 0 && !word.hasFailed()));
     }
 
     private boolean isClear() {

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import java.util.Optional;
 import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
@@ -17,6 +16,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.api.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -270,7 +270,8 @@ class DatingTest {
         Words known = setting.view().present();
         List<Word> sent = List.copyOf(known.unproven());
         sent.forEach(word -> known.apply(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
-        View after = new View(setting.view().auction(), List.of(known), setting.view().key(), main.keys);
+        View after = new View(
+                setting.view().auction(), List.of(known), setting.view().key(), main.keys);
         Verdicts told = new Verdicts(Optional.empty(), planned, sent, after, Optional.of("no key"), Optional.empty());
         assertThat(verdicts(told.rows())).containsExactly(Verdict.UNCONFIRMED);
     }

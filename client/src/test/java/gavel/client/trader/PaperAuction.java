@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.api.Reason;
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.TimeBounds;
@@ -13,6 +12,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.LotHistory;
@@ -317,7 +317,9 @@ final class PaperAuction {
 
         /** Validators refuse what it has stored under a key that has been revoked. */
         void hearOfRevokedKey() {
-            view().present().unproven().forEach(word -> facts(id()).add(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
+            view().present()
+                    .unproven()
+                    .forEach(word -> facts(id()).add(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
         }
 
         List<OwnBid> bids() {
