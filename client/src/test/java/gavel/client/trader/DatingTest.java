@@ -232,6 +232,7 @@ class DatingTest {
     @ValueSource(booleans = {false, true})
     void aDatedWithdrawalUnderARevokedKeyEndsOnlyAnEarlierBid(boolean isEarlier) {
         other.bids();
+        other.staleKey = Optional.of(auction.key);
         Runnable placeAnew = () -> {
             auction.revokeKey();
             main.keys.add(auction.key);
@@ -252,6 +253,7 @@ class DatingTest {
     @Test
     void anAmountThatWasRefusedForItsKeyFollowsNoBid() {
         other.bids();
+        other.staleKey = Optional.of(auction.key);
         auction.revokeKey();
         main.keys.add(auction.key);
         main.send(place(wish("north", 100, "a")));

@@ -253,6 +253,9 @@ final class PaperAuction {
         /** Whether its stopwatch has stopped since its last read, so that it cannot tell the time without another. */
         boolean restarted;
 
+        /** The key that it goes on using until its next read, unaware of a newer one. */
+        Optional<SigningKey> staleKey = Optional.empty();
+
         /** How long each request is held up before it is planned. */
         Duration age = Duration.ZERO;
 
@@ -354,7 +357,7 @@ final class PaperAuction {
             return new Setting(
                     view,
                     view.present().terms().orElseThrow(),
-                    new KeySecrets(key, id),
+                    new KeySecrets(staleKey.orElse(key), id),
                     Optional.empty(),
                     new Funds(
                             funds,
@@ -390,7 +393,7 @@ final class PaperAuction {
                 return setBook(way, setting, planned);
             }
             List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0, Prepared::signed)
-                    .seal(planned.drafts(), key, setting.terms(), writeOnly);
+                    .seal(planned.drafts(), staleKey.orElse(key), setting.terms(), writeOnly);
             facts(present.auction()).addAll(sealed);
             List<Word> words = sealed.stream().map(present::add).toList();
             List<Word> all =
@@ -506,7 +509,7 @@ final class PaperAuction {
                     .toList();
             AuctionInfo info =
                     new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
-            return new View(info.under(rulesOf.get(known.getLast())), all, Optional.of(key.verifyingKey()), keys);
+            return new View(info.under(rulesOf.get(known.getLast())), all, Optional.of(staleKey.orElse(key).verifyingKey()), keys);
         }
 
         private List<Fact> facts(Digest auction) {
