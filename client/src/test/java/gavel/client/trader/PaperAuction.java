@@ -431,6 +431,7 @@ final class PaperAuction {
         }
 
         private void read() {
+            staleKey = Optional.empty();
             known = List.copyOf(listings);
             readTimes.add(new TimeBounds(moment(timeNs), timeNs, timeNs));
             for (Listing listing : known) {
