@@ -510,7 +510,11 @@ final class PaperAuction {
                     .toList();
             AuctionInfo info =
                     new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
-            return new View(info.under(rulesOf.get(known.getLast())), all, Optional.of(staleKey.orElse(key).verifyingKey()), keys);
+            return new View(
+                    info.under(rulesOf.get(known.getLast())),
+                    all,
+                    Optional.of(staleKey.orElse(key).verifyingKey()),
+                    keys);
         }
 
         private List<Fact> facts(Digest auction) {
