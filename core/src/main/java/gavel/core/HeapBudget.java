@@ -179,7 +179,9 @@ final class HeapBudget {
     private int lots(Predicate<Edition> listedUnder) {
         int lots = 0;
         for (AuctionRun run : runs) {
-            lots += listedUnder.test(run.auction().rules()) ? run.auction().listing().lots().size() : 0;
+            lots += listedUnder.test(run.auction().rules())
+                    ? run.auction().listing().lots().size()
+                    : 0;
         }
         return lots;
     }
