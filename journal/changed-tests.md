@@ -184,7 +184,7 @@ A second reader, a model that wrote none of them, read the changes to tests sinc
 | `Manual.untouched` | as strict. No bid changes on such a lot, so it cannot show half a book |
 | `Placement.isUnlistedTwin` | a fair reading of "a file that lists both". It excuses one refusal, and allows no other bids to stand |
 | each of the oracle's listings closes a second later | no check changed |
-| `ModelDifferencesTest` | each of the seven fails by itself. They share one mark, so six could change unseen |
+| `ModelDifferencesTest` | each of the seven fails by itself. They shared one mark, and now have one each |
 | the manual on a numbered row | the model is unchanged, and the row still gives way to another machine's change of its line, as in 4.0.0 |
 | `OvertakenOrdersTest`, `BarsTest`, `HeldBarsTest` | as strict. Crossing is still tested under both editions, and the older date has its own case |
 | `ArchivesTest`, the damaged store | stricter. It fails if the folder is deleted at an ordinary start, which was run |
@@ -196,6 +196,8 @@ A second reader, a model that wrote none of them, read the changes to tests sinc
 | `StandbyTest`, stopped books, and `VoidedChangesTest`, a new amount | each gained a step as it lost its mark. Both histories also pass without it |
 | `StaleBoundTest`, the first | the same assertions, with other amounts |
 | `BlindToAmountsTest`, a lot's lowest line | twelve tries in place of eight, under both editions. A fixed order fails with any number |
+| `WinnersAtOneValidatorTest` | it pinned the failure in a confidential auction. That case is now marked |
+| `DatingTest`, a withdrawal under a revoked key | the same assertion. Its machine now really seals under the old key |
 
 The others only lost a mark, gained cases, moved a helper or followed a signature.
 

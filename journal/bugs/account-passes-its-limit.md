@@ -5,7 +5,7 @@
 **How it shows.** An account sends to all validators at once, and one of them is slow to count the others' batches. That one takes its part, a 21st, after the rest have filled the limit.
 No bid is lost or miscounted, and the entries come out of the account's room like any others, so memory stays bounded.
 
-**Why it has no fix.** A validator that has counted nothing cannot tell an account that has sent nothing from one that has filled its limit elsewhere. Whatever it takes from the first, it takes from the second.
+**Why counting cannot fix it.** A validator that has counted nothing cannot tell an account that has sent nothing from one that has filled its limit elsewhere. Whatever it takes from the first, it takes from the second.
 
 | remedy | why not |
 | --- | --- |

@@ -11,8 +11,7 @@
 **Cost.** That read is as long as the shard. It is made only where the command failed before.
 
 **A confidential auction is still open.** A trader may not see the other rows, so the command says that the bids are archived, until 2q - n administrators have run `archive` as the upgrade asks.
-The first argument was that no fix exists, since one validator could leave a won lot out. A second reader, a model, rejected it. One validator can prove each of the account's own rows, and the certified charge
-would show whether any with a price is missing. That is untried.
+The first argument was that no fix exists, since one validator could leave a won lot out.
 
 **A second reader,** a model, disagrees. Each divisible lot's bulletin names its winners, and one validator can prove it, as it can each of the account's own rows. So no won lot can be left out.
 Only some of a won lot's megawatts could be, which a certified charge would show unless the price is nothing. A fix therefore exists for most cases, and has not been built.
