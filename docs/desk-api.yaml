@@ -162,7 +162,7 @@ components:
         slot: {type: string}
         ifLatest: {$ref: "#/components/schemas/Digest"}
         unreferenced: {description: The file's cell for the reference is empty. On a lot that has had a bid with none it means no bid that has one., type: boolean}
-        delivery: {description: "A saved list's `border`, `eic`, `delivery_start` and `minutes`. A new bid is refused if its lot has others.", type: object, additionalProperties: {type: string}}
+        delivery: {description: "A saved list's `border`, `eic`, `delivery_start` and `minutes`. A bid or replacement is refused if its lot has others.", type: object, additionalProperties: {type: string}}
         number: {type: integer}
     Book:
       type: object

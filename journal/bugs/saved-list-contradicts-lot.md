@@ -6,6 +6,6 @@
 
 **Cause.** A list's columns of delivery were passed over, and nothing compared them with the listing.
 
-**Fix.** A new bid carries those cells to the planner, also through the page, and is refused if its lot has others. A change names a standing bid, which a changed lot no longer has. **Cost:** to use a list on another day, delete those columns.
+**Fix.** A new bid carries those cells to the planner, also through the page, and is refused if its lot has others. So does a new amount. The first fix left those out, on the wrong guess that a changed lot has no bid to change: a later tester re-priced the waiting ones. **Cost:** to use a list on another day, delete those columns.
 
 **Test.** `MegawattBidsTest.aSavedListIsSetOnlyIfItsLotsDeliverWhatItSays`.

@@ -171,6 +171,16 @@ test("a dialog does not override a change that its table has yet to show", async
   assert.deepEqual(await standing(auction), ["north 1100.00"]);
 });
 
+test("but it may correct the page's own last change at once", async () => {
+  const { auction, desk } = await deskWith("corrected", "north,1500");
+  await desk.route(/\/bids\?/, () => {});
+  await replace(desk, "north", "1900");
+  await see(desk, "The replacement at 1,900.00");
+  await replace(desk, "north", "1090");
+  await see(desk, "The replacement at 1,090.00");
+  assert.deepEqual(await standing(auction), ["north 1090.00"]);
+});
+
 test("a change that was stopped is reported even if the next one comes before its preview", async () => {
   const { auction, desk } = await deskWith("outrun", "north,1500", "south,1500");
   const asked = new Promise<() => Promise<void>>((resolve) => {

@@ -4,6 +4,7 @@ import { count } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Auction, type Form, type OwnBid, stands, waits } from "./api.ts";
 import { fieldsOf } from "./entering.tsx";
+import type { Sent } from "./instructions.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask } from "./words.ts";
 
@@ -14,6 +15,8 @@ interface Props {
   bid: OwnBid;
   /** All of the account's, as they are now. */
   bids: OwnBid[];
+  /** What this page has sent lately, which the table may not show yet. */
+  sent: Sent[];
   onSend(form: Form): void;
   onPreview(form: Form): void;
   onClose(): void;
@@ -22,7 +25,7 @@ interface Props {
 /** The trader's latest word, if it is a replacement that may yet count. */
 const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
 
-export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }: Props) {
+export function Change({ auction, terms, bid, bids, sent, onSend, onPreview, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
   const name = { lot: bid.lot, slot: bid.slot };
@@ -34,8 +37,16 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
     (now) => now.line === bid.line && now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant),
   );
   const isAsShown = same !== undefined;
+  const own = sent
+    .filter(
+      ({ form, answer, mistake }) =>
+        form.kind === "replace" && !mistake && answer?.outcome.conclusion !== "needs_attention",
+    )
+    .flatMap(({ form }) => form.rows)
+    .filter(({ slot }) => slot === bid.slot)
+    .at(-1);
   // The table is some seconds old, so the desk checks too.
-  const pin = same?.state === "acknowledged" && !same.change ? { ifLatest: same.slot } : {};
+  const pin = same?.state === "acknowledged" && !same.change && !own ? { ifLatest: same.slot } : {};
   const give = (form: Form) => {
     (isAsShown ? onSend : onPreview)(form);
     dialog.current?.close();
@@ -68,7 +79,7 @@ export function Change({ auction, terms, bid, bids, onSend, onPreview, onClose }
           {terms.divisible.has(bid.lot) && (
             <label>
               New quantity (MW)
-              <input name="quantity" inputMode="numeric" defaultValue={meant.quantity} required />
+              <input name="quantity" inputMode="numeric" defaultValue={own?.quantity ?? meant.quantity} required />
             </label>
           )}
           {terms.takesDeposits && (

@@ -193,6 +193,7 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
           auction={auction}
           bid={changing}
           bids={bids}
+          sent={sent}
           onSend={send}
           onPreview={preview}
           onClose={() => setChanging(undefined)}

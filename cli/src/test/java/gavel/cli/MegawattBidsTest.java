@@ -71,11 +71,15 @@ class MegawattBidsTest {
 
         assertThat(gives(2, "bid set " + venue.file(saved.replace("+01:00,15,", "+01:00,240,")))
                         .err())
-                .contains("row 2, column minutes");
+                .contains("row 2", "listed with minutes");
         assertThat(gives(2, "bid send " + venue.file(saved.replace("03-01T14", "02-28T14")))
                         .err())
-                .contains("row 2, column delivery_start");
+                .contains("row 2", "listed with delivery_start");
+        assertThat(gives(2, "bid replace --file " + venue.file(saved.replace("+01:00,15,", "+01:00,240,")))
+                        .err())
+                .contains("the lot is listed with minutes");
         gives(0, "bid set " + venue.file(saved));
+        gives(0, "bid replace --file " + venue.file(saved));
     }
 
     @Test

@@ -12,6 +12,7 @@ import gavel.client.Handover;
 import gavel.client.Network;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
+import gavel.node.keys.KeyFolder;
 import gavel.node.net.Protocols;
 import gavel.node.watch.Doctor;
 import gavel.node.watch.Finding;
@@ -147,6 +148,10 @@ class RollingUpgradeTest {
                                 members)
                         .under(Edition.V4));
         try (Network heir = new Network(next.holdCeremony())) {
+            for (int validator = 1; validator <= old.cluster().size(); validator++) {
+                KeyFolder.open(roster.config(validator).keys())
+                        .accept(heir.client().cluster().id());
+            }
             Handover handover = new Handover(old, LocalRoster.EXCHANGE, heir.client(), LocalRoster.EXCHANGE);
             try (Node one = Node.start(next.config(1));
                     Node two = Node.start(next.config(2), new Protocols(OLD, OLD))) {

@@ -62,7 +62,8 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private static Row of(Repricing change) {
-            return of(change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit(), Map.of());
+            return of(
+                    change.bid(), Optional.of(change.amount()), change.quantity(), change.deposit(), change.delivery());
         }
 
         private static Row of(BidName name) {
@@ -118,7 +119,8 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         }
 
         private Repricing repricing() {
-            return new Repricing(bareName(), requiredAmount(), megawatts(), money(deposit), ifLatest);
+            return new Repricing(
+                    bareName(), requiredAmount(), megawatts(), money(deposit), ifLatest, delivery.orElse(Map.of()));
         }
 
         private Money requiredAmount() {

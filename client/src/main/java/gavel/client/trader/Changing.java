@@ -127,6 +127,8 @@ final class Changing {
             Optional<Mistake> problem = planner.setting
                     .terms()
                     .misfit(lot, row.quantity())
+                    .or(() -> StatedDelivery.contradiction(
+                            row.delivery(), planner.setting.terms().lot(lot)))
                     .or(() -> planner.needless(row.deposit()))
                     .map(Mistake::new)
                     .or(() -> planner.uncovered(lot, ask, deposit));

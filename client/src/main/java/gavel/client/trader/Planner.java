@@ -382,8 +382,9 @@ final class Planner {
                     .or(() -> setting.terms()
                             .misfit(wish.lot(), wish.quantity())
                             .map(why -> wish.mistake("quantity", why)))
-                    .or(() -> StatedDelivery.mistake(
-                            wish, setting.terms().lot(wish.lot()).flatMap(Listing.Lot::product)))
+                    .or(() -> StatedDelivery.contradiction(
+                                    wish.delivery(), setting.terms().lot(wish.lot()))
+                            .map(why -> wish.mistake("lot", why)))
                     .or(() -> needless(wish.deposit()).map(why -> wish.mistake("deposit", why)))
                     .or(() -> claimReference(wish));
             if (problem.isPresent()) {

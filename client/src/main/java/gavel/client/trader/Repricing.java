@@ -4,6 +4,7 @@ import gavel.client.sheet.Sheet;
 import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -12,9 +13,15 @@ import java.util.Optional;
  * @param quantity whole MW. On a divisible lot it is stated with every price, since another machine may have changed it
  * @param deposit empty to keep the bid's
  * @param ifLatest a preview's {@link Plan.Step#latest}. If the bid has changed since, this row alone is left out
+ * @param delivery see {@link Wish}
  */
 public record Repricing(
-        BidName bid, Money amount, Optional<Integer> quantity, Optional<Money> deposit, Optional<Digest> ifLatest) {
+        BidName bid,
+        Money amount,
+        Optional<Integer> quantity,
+        Optional<Money> deposit,
+        Optional<Digest> ifLatest,
+        Map<String, String> delivery) {
     /** A file of new bids with its amounts edited is such a file. */
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
@@ -25,10 +32,17 @@ public record Repricing(
                     Wish.amountIn(row),
                     row.optionalMegawatts("quantity"),
                     row.deposit(),
-                    Optional.empty()));
+                    Optional.empty(),
+                    StatedDelivery.in(row)));
 
     public Repricing {
         Ask.check(quantity);
+        delivery = Map.copyOf(delivery);
+    }
+
+    public Repricing(
+            BidName bid, Money amount, Optional<Integer> quantity, Optional<Money> deposit, Optional<Digest> ifLatest) {
+        this(bid, amount, quantity, deposit, ifLatest, Map.of());
     }
 
     public Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> ifLatest) {
@@ -40,7 +54,7 @@ public record Repricing(
     }
 
     public Repricing withQuantity(int megawatts) {
-        return new Repricing(bid, amount, Optional.of(megawatts), deposit, ifLatest);
+        return new Repricing(bid, amount, Optional.of(megawatts), deposit, ifLatest, delivery);
     }
 
     @Override

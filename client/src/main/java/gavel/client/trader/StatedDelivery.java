@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.client.Times;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Texts;
+import gavel.protocol.Listing;
 import gavel.protocol.market.Product;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
@@ -22,16 +23,15 @@ final class StatedDelivery {
         return cells;
     }
 
-    static Optional<String> mistake(Wish wish, Optional<Product> product) {
+    static Optional<String> contradiction(Map<String, String> cells, Optional<Listing.Lot> lot) {
+        Optional<Product> product = lot.flatMap(Listing.Lot::product);
         for (String column : COLUMNS) {
-            String stated = wish.delivery().get(column);
+            String stated = cells.get(column);
             Optional<String> listed = product.flatMap(it -> listed(it, column));
             if (stated != null
                     && listed.filter(text -> agree(column, stated, text)).isEmpty()) {
-                return Optional.of(wish.mistake(
-                        column,
-                        "the lot is listed with %s, not %s. If you mean this lot, delete the column"
-                                .formatted(listed.map(Texts::quote).orElse("none"), Texts.quote(stated))));
+                return Optional.of("the lot is listed with %s %s, not %s. If you mean this lot, delete that column"
+                        .formatted(column, listed.map(Texts::quote).orElse("none"), Texts.quote(stated)));
             }
         }
         return Optional.empty();

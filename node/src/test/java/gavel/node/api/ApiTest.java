@@ -289,6 +289,7 @@ class ApiTest {
                 1,
                 "to",
                 3));
+        values.put("cluster", cluster.id());
         values.put("height", awaitJson(Urls.auction(auction) + "/end", null).getLong("endedAt"));
         ReceiptHeader batch =
                 ((Fate.Acknowledged) receipts.getFirst()).receipt().next().header();

@@ -208,6 +208,7 @@ class ConfidentialTest {
                     0,
                     "name",
                     "day"));
+            values.put("cluster", cluster.id());
             values.put("key", key(losers.get(shard)).verifyingKey());
             values.putAll(Map.of("from", 1, "to", height, "height", height));
             values.putAll(Map.of(
