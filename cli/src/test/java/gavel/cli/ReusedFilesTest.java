@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
@@ -34,6 +35,17 @@ class ReusedFilesTest {
         }
         assertThat(Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged"))
                 .containsExactly("north 31", "south 30");
+    }
+
+    /** An unchanged price can also keep the rank of an undated entry that no list shows. */
+    @Test
+    void norDoesAnyOtherRankOrderItsLines() {
+        Player player = player("tide");
+        for (String bid : List.of("east 30 --line 2", "east 20 --line 1", "north 10")) {
+            player.run(player.home, "bid place " + bid);
+        }
+        assertThat(Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged"))
+                .containsExactly("north 10", "east 20", "east 30");
     }
 
     @Test

@@ -13,13 +13,14 @@ import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Line;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.lane.Rank;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,15 +99,16 @@ public final class BidCommand {
         private TableOptions table;
 
         /** An unchanged price keeps its rank, so a file that was made of a list in rank order would show validators which those are. */
-        private static List<OwnBid> byLine(Statement statement) {
+        private static List<OwnBid> byLine(Statement statement, List<String> lots) {
+            Map<String, Integer> positions = new HashMap<>();
+            lots.forEach(lot -> positions.put(lot, positions.size()));
             return Stream.concat(statement.earlier().stream(), statement.bids().stream())
-                    .sorted(Comparator.comparing(
-                            bid -> bid.rank().orElse(null), Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
-                    .collect(Collectors.groupingBy(
-                            bid -> List.of(bid.lot(), bid.line()), LinkedHashMap::new, Collectors.toList()))
-                    .values()
-                    .stream()
-                    .flatMap(List::stream)
+                    .sorted(Comparator.comparing((OwnBid bid) -> positions.getOrDefault(bid.lot(), lots.size()))
+                            .thenComparing(OwnBid::lot)
+                            .thenComparing(bid -> Line.parse(bid.line()))
+                            .thenComparing(
+                                    bid -> bid.rank().orElse(null),
+                                    Comparator.nullsLast(Comparator.<Rank>naturalOrder())))
                     .toList();
         }
 
@@ -117,7 +119,7 @@ public final class BidCommand {
                 statement = trader.bids(which.current(client, trader)).statement(bar);
             }
             AuctionInfo auction = statement.auction();
-            List<OwnBid> bids = byLine(statement);
+            List<OwnBid> bids = byLine(statement, trader.bids(auction).lots());
             Report<OwnBid> report = BidRow.report(table, trader.bids(auction).listing());
             table.print(
                     this,
