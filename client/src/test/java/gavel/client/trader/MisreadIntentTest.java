@@ -69,6 +69,19 @@ class MisreadIntentTest {
         assertThat(afterAPostponementAndAFileWithNoRead(Edition.V4)).containsExactly("north 20", "north 30");
     }
 
+    @Test
+    void equalStepsFromBeforeTheUpgradeBothStandWhicheverMachineKnewOfThem() {
+        PaperAuction paper = new PaperAuction(Edition.V4);
+        Machine desk = paper.machine();
+        desk.send(place(wish("north", 30, "").onLine("3")));
+        desk.send(Way.OUTAGE, place(wish("north", 30, "").onLine("2")));
+        paper.rules = Edition.V5;
+        paper.postpone();
+        paper.machine().send(PaperAuction.again());
+        desk.send(PaperAuction.again());
+        assertThat(paper.standing()).containsExactly("north 30", "north 30");
+    }
+
     private static List<String> afterAPostponementAndAFileWithNoRead(Edition first) {
         PaperAuction paper = new PaperAuction(first);
         Machine desk = paper.machine();
