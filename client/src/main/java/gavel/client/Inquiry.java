@@ -250,7 +250,9 @@ final class Inquiry<T> {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
         } else {
             timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
-                round.overdue = round.flying.size() - round.inHand.size();
+                round.overdue = (int) round.flying.stream()
+                        .filter(validator -> !round.inHand.contains(validator) && !links.isBrisk(validator))
+                        .count();
                 widenIfLate();
                 advance();
             });
