@@ -250,9 +250,7 @@ final class Inquiry<T> {
             timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
         } else {
             timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
-                round.overdue = (int) round.flying.stream()
-                        .filter(validator -> !round.inHand.contains(validator) && !links.isBrisk(validator))
-                        .count();
+                round.overdue = round.flying.size() - round.inHand.size();
                 widenIfLate();
                 advance();
             });

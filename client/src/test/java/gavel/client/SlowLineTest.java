@@ -64,21 +64,6 @@ class SlowLineTest extends OnScriptedCluster {
     }
 
     @Test
-    void oneLiarThatSendsAsASlowLineWouldHoldsNoReader() {
-        byte[] body = Wire.encode(LISTING);
-        servers.script = asked -> {
-            if (asked.turn() == 0) {
-                asked.channel().pipeline().addFirst(new ChannelTrafficShapingHandler(body.length / SECONDS, 0));
-                asked.send(200, new byte[8 * body.length]);
-            } else {
-                asked.send(200, body);
-            }
-        };
-
-        assertThat(listing(network.client())).succeedsWithin(Duration.ofSeconds(4 * SECONDS)).isEqualTo(LISTING);
-    }
-
-    @Test
     void nobodyElseIsAskedWhileAReplyIsBeingChecked() {
         servers.script = asked -> asked.send(200, new byte[1]);
 

@@ -90,19 +90,6 @@ public final class Link {
         return midReply && System.nanoTime() - readNs < LONGEST_GAP_NS;
     }
 
-    private long bufferedBytes;
-    private long briskBytes;
-    private long briskNs = System.nanoTime();
-
-    /** Whether a reply has grown by 50 kB a second since this was last asked. */
-    boolean isBrisk() {
-        long nowNs = System.nanoTime();
-        boolean isBrisk = isReceiving() && (bufferedBytes - briskBytes) * 20_000 >= Math.min(nowNs - briskNs, 600_000_000);
-        briskBytes = bufferedBytes;
-        briskNs = nowNs;
-        return isBrisk;
-    }
-
     /** It counts as having just answered. */
     void stir() {
         stirred = true;
@@ -222,7 +209,6 @@ public final class Link {
                 in.skipBytes(in.readableBytes());
                 return;
             }
-            bufferedBytes = in.readableBytes();
             Optional<Frames.ReplyHead> head = Frames.ReplyHead.read(in, Link.this::mostReplyBytes);
             if (head.isPresent()) {
                 byte[] body = new byte[head.get().bodyBytes()];

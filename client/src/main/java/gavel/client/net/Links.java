@@ -113,11 +113,6 @@ public final class Links implements Transport {
         return receiving.size() - liars;
     }
 
-    /** Whether that validator is sending a reply as fast as the slowest line that is supported. */
-    public boolean isBrisk(int validator) {
-        return Optional.ofNullable(links.get(validator)).filter(Link::isBrisk).isPresent();
-    }
-
     /** Ends the connections of a client that is closed. */
     public void close() {
         List.copyOf(links.values()).forEach(Link::close);
