@@ -164,27 +164,13 @@ final class Carrying {
         planner.copy(new Draft(
                 line.id(),
                 Revision.copyOf(word.precedence.revision()),
-                keepsMark ? markOfACopy(line, named) : Entries.NO_MARK,
+                keepsMark ? named.mark : Entries.NO_MARK,
                 word.amount,
                 deposit(word),
                 view.reference(named),
                 word.origin(),
                 word.id.equals(line.id()) ? word.scope() : Scope.LINE,
                 Optional.of(word)));
-    }
-
-    /** A bid from before marks gets that of its first words, as if it had been placed with them. */
-    private long markOfACopy(LineView line, Word bid) {
-        Word first = line.ofBidUpTo(bid).getLast();
-        if (bid.mark != Entries.NO_MARK || !view.hasMarks() || bid.listing.lines().hasMarks() || first.amount.isEmpty()) {
-            return bid.mark;
-        }
-        long twin = view.on(line.id().lot()).stream()
-                .filter(other -> other.id().line().compareTo(line.id().line()) < 0)
-                .filter(other -> other.own().anyMatch(first::hasWordsOf))
-                .count();
-        Ask ask = first.amount.get();
-        return view.unnamedMark(new Wish(line.id().lot(), ask.price(), ask.quantity(), Optional.empty(), "", "", Optional.empty()), (int) twin);
     }
 
     /** Whether it is a withdrawal that has lost its line, and still has bids on others to end. */
