@@ -7,4 +7,7 @@ Six files were tried in five kinds of weather, known and unknown to their machin
 
 **Cause.** A copy keeps its original's mark, and these have none.
 
+**A failed attempt.** A copy got the mark that its first words would have had, numbered among its equals by line. That passed the test. But machines that know different lines number two equal steps alike,
+and one then ended the other: a lost bid, with every read whole (`equalStepsFromBeforeTheUpgradeBothStandWhicheverMachineKnewOfThem`). It was reverted. It would also have let the key test a write-only amount.
+
 **Test.** `MisreadIntentTest.norStepsFromBeforeTheUpgrade`.

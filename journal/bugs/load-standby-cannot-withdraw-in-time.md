@@ -49,6 +49,9 @@ If under 4,096 entries are left besides, it reads them as before.
 With the tester's million changes, the withdrawal took 35 s and the empty book 14 s, with a load of 170 on 32 cores, and both exited with 0. With the stopped books they took 10 and 7 s, and the withdrawal exited with 1, since a stopped book could still change that lot. An empty book's count of withdrawn bids can then be too low or too high.
 Lists, new bids, replacements and cancelled listings still read all, since funds, repeats and waiting bids depend on every lot.
 
+No fix was built for `bid send`. Whether a row is a repeat depends on the secret amount of every earlier row on its lot, and validators may not select by that, so the folder must fetch something for each.
+A sealed summary in every book would be smaller than the rows, but would grow with them, and needs a new format.
+
 **Tests.** `StandbyTest`, `WarmStandbyTest` and `skipping.test.ts`.
 
 On four busy cores the tester's script needed a later close to set its 40 books. The withdrawal then took 6 s.

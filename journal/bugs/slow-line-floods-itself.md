@@ -43,6 +43,12 @@ The copies stay. To stop reading all but the quickest would save time and change
 
 A read of the account's own entries still ended after 2 minutes, and a change waited 30 s for the read that confirms it. Both times now begin anew in the same way.
 
+## A failed attempt at one copy
+
+A reply that grew by 50 kB a second no longer counted as overdue. The listing was then fetched once. But one liar that sent a long false reply at a slow line's rate held a reader on a fast line for over 20 s, and six can take turns.
+That was reverted, since near a close it costs bids. Until a reply is whole, such a liar and a slow line look the same, so any rule that fetches one copy has this fault.
+Pieces that can each be checked would let seven validators send different parts. A listing's id is one hash of all of it, so that needs a new format.
+
 ## The tests
 
 `SlowLineTest`, and the two tests with `readInParts` in `client.test.ts`.
