@@ -1,6 +1,5 @@
 package gavel.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
