@@ -43,6 +43,7 @@ If under 4,096 entries are left besides, it reads them as before.
 
 - Only a process that exists for one request does this (`Focus`). A desk or a program shares its reads among requests that need the funds.
 - A folder that has read so is like one that last read at the book. The command gives no word on funds, dates no earlier stored change, and says that it has read a part.
+- At first it asked for each committed set in a round of its own. An independent model tester's 500 small sets then took over 100 s, where the whole read took 16. It now asks so for three, and for the rest at once.
 - A bare word is taken for a lot only if that lot has a bid. A whole read could then differ only by calling it ambiguous.
 - In a full shard an earlier empty book stands in for the new one. That may not end the unread bids, so the command then reads all.
 

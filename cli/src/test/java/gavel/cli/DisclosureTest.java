@@ -2,6 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import gavel.client.Futures;
 import gavel.client.Unchecked;
@@ -13,7 +14,10 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Outcome;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bids that were given in confidence are not published after a postponement. */
 class DisclosureTest extends Market {
@@ -45,6 +49,27 @@ class DisclosureTest extends Market {
         assertThat(again.exit()).isNotZero();
         assertThat(again.out() + again.err()).contains("given in a confidential listing");
         assertThat(ok("bid place north 160")).contains("acknowledged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"public", "earlier"})
+    void aNewAmountDoesNotFollowItsBidToAListingThatIs(String how) throws IOException {
+        Listing open = cancelConfidential(how);
+        Listing next = how.equals("public")
+                ? open
+                : new Listing(
+                        name, auction().closeNs() - 1, withBids(Bids::listing).market(), open.lots());
+
+        var _ = withBids(cancelled -> {
+            var _ = withCluster(
+                    client -> Unchecked.list(client, cluster.folder().exchange(), next));
+            return Optional.ofNullable(
+                    catchThrowable(() -> cancelled.replace("north", new Money(16_000), Optional.empty(), false)));
+        });
+
+        assertThat(auction().closeNs()).isEqualTo(next.closeNs());
+        assertThat(json("account show").findPath("held").asText()).isEqualTo("0.00");
+        assertThat(ok("bid replace north 160")).contains("acknowledged");
     }
 
     /** Returns a public listing of the same name. */

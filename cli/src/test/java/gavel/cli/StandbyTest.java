@@ -3,16 +3,22 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Weather.Fault;
+import gavel.client.Bidding;
+import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
+import gavel.protocol.Money;
+import gavel.protocol.bid.Sealer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -208,6 +214,31 @@ class StandbyTest {
         assertThat(Player.listed(wave.run(wave.home, "bid list --json"), "state", "acknowledged"))
                 .isEmpty();
         assertLacksTheLargeBook(standby);
+    }
+
+    @Test
+    void itNeedsNoRoundForEachSetThatAPlainBidMakesItRead(@TempDir Path folder) throws Exception {
+        try (Venue own = new Venue(folder)) {
+            Player surf = new Player(own, "surf", 10_000_000, player.close());
+            Bidding bidding =
+                    own.client().bidding(surf.auction().id(), surf.auction().closeNs(), 0);
+            Sealer.Bidder bidder =
+                    new Sealer.Bidder(AccountFolder.open(surf.home).keys().getFirst(), 0);
+            Sealer.Draft plain = new Sealer.Draft(bidder, 1, new Money(2_000), new Money(50_000), Optional.empty());
+            var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom()))
+                    .getFirst());
+            for (int price = 50; price < 58; price++) {
+                surf.run(surf.home, "bid set " + own.file("lot,amount\nnorth," + price));
+            }
+            surf.run(surf.home, "bid send " + own.file("lot,amount\n" + "east,70\n".repeat(4_500)));
+            own.weather.setsAskedFor.clear();
+
+            var withdrawal = surf.run(surf.bareKey(surf.home), "bid withdraw north");
+
+            assertThat(withdrawal.exit()).as(surf::story).isZero();
+            assertThat(withdrawal.out()).contains("57.00 on north");
+            assertThat(own.weather.setsAskedFor).hasSizeBetween(1, 4);
+        }
     }
 
     @Test

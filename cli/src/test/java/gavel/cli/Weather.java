@@ -84,6 +84,9 @@ final class Weather implements SocketWatcher {
     /** How often a validator has been asked for receipts. */
     final AtomicInteger lookUps = new AtomicInteger();
 
+    /** The revisions for which a read has made a search of its own. */
+    final Set<String> setsAskedFor = ConcurrentHashMap.newKeySet();
+
     private final Queue<Channel> connections = new ConcurrentLinkedQueue<>();
     private volatile Set<Fault> faults = Set.of();
     private volatile Runnable beforeEntries = () -> {};
@@ -107,6 +110,9 @@ final class Weather implements SocketWatcher {
 
     boolean lets(int validator, Incoming request) {
         String address = request.address();
+        if (address.contains("&set=")) {
+            setsAskedFor.add(address.replaceAll(".*&set=([0-9]+).*", "$1"));
+        }
         if (address.contains("/receipts")) {
             lookUps.incrementAndGet();
         }

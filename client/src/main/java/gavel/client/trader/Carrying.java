@@ -121,11 +121,9 @@ final class Carrying {
 
     /** The exchange's own program lists no such auction, but the trader need not trust that. */
     boolean wouldPublish(Word word) {
-        return !word.isWithdrawal() && isConfidential(word.listing) && !isConfidential(view.present());
-    }
-
-    private static boolean isConfidential(Words listing) {
-        return listing.terms().filter(terms -> terms.listing().isConfidential()).isPresent();
+        return !word.isWithdrawal()
+                && word.listing.isConfidential()
+                && !view.present().isConfidential();
     }
 
     /** A copy keeps its revision, so it overrides nothing that has been said since, whoever makes it and however often. */

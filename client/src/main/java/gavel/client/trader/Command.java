@@ -255,9 +255,12 @@ final class Command {
                     Shortcut.WORTH_IT, answer, left(auction).minus(NEAR_CLOSE));
         }
         if (!route(auction, request).equals(auction)) {
-            return read(auction, request, preview);
+            return read(addressed, request, preview);
         }
         requireReady(auction, request, reading);
+        if (request instanceof Request.Replace && !auction.equals(addressed)) {
+            requireAsSecret(addressed, auction);
+        }
         return new Read(auction, answer, reading);
     }
 
@@ -465,6 +468,18 @@ final class Command {
     /** A change goes to the listing that has taken a cancelled one's place, where it is the bid's last word. */
     private static OwnAuction route(OwnAuction auction, Request request) {
         return isChange(request) ? auction.present() : auction;
+    }
+
+    /** The exchange could otherwise have an amount opened sooner, or shown to more, than its trader had agreed to. */
+    private static void requireAsSecret(OwnAuction addressed, OwnAuction successor) {
+        boolean closesEarlier = successor.info().closeNs() < addressed.info().closeNs();
+        if (closesEarlier || (addressed.isConfidential() && !successor.isConfidential())) {
+            throw nothingSent(
+                    true,
+                    "%s has been listed again, and now %s: if you accept that, give this in the new listing"
+                            .formatted(
+                                    successor.info().name(), closesEarlier ? "closes earlier" : "publishes its bids"));
+        }
     }
 
     private static boolean isChange(Request request) {

@@ -7,10 +7,10 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Omission;
 import gavel.protocol.bid.Revision;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
  * validator can hide anything more.
  */
 record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
+    /** Each takes a round. Any more come in one, with all else that is dated since the earliest of them. */
+    private static final int SETS_ASKED_ALONE = 3;
+
     /** Empty if the listing is to be read whole. */
     Optional<FoundEntries> search() {
         Focus focus = trader().focus;
@@ -51,13 +54,16 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
         FoundEntries found = search(Omission.ofAllBut(Revision.MOST, positions(names), 0));
         long since = names.isEmpty() ? beforeTheRequest(found.timeNs().orElseThrow()) : Revision.MOST;
         Set<Long> asked = new HashSet<>();
-        OptionalLong set = nextSet(found, asked);
+        List<Long> lacked = lackedSets(found, asked);
         do {
-            asked.add(set.orElse(0));
-            found = search(Omission.ofAllBut(since, positions(names), set.orElse(0)));
-            set = nextSet(found, asked);
-        } while (set.isPresent());
-        return found;
+            long set = lacked.isEmpty() ? 0 : lacked.getFirst();
+            asked.add(set);
+            found = search(Omission.ofAllBut(since, positions(names), set));
+            lacked = lackedSets(found, asked);
+        } while (!lacked.isEmpty() && asked.size() < SETS_ASKED_ALONE);
+        return lacked.isEmpty()
+                ? found
+                : search(Omission.ofAllBut(Math.min(since, Collections.min(lacked)), positions(names), 0));
     }
 
     private FoundEntries search(Omission omission) {
@@ -66,11 +72,11 @@ record NarrowRead(ListingRead read, SigningKey key, CompletableFuture<Terms> ter
         return found;
     }
 
-    private OptionalLong nextSet(FoundEntries found, Set<Long> asked) {
+    private List<Long> lackedSets(FoundEntries found, Set<Long> asked) {
         return look(words -> words.skipping()
                 .lackedSets(found)
                 .filter(revision -> !asked.contains(revision))
-                .max());
+                .toList());
     }
 
     /** A revision that is below the request's, however this machine's clocks have run. */

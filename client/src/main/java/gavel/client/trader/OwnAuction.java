@@ -128,6 +128,10 @@ final class OwnAuction {
                 });
     }
 
+    boolean isConfidential() {
+        return trader.stores.look(() -> store.words().isConfidential());
+    }
+
     /** Whether it was listed before 4.0.0. */
     boolean isOld() {
         return !isKnown && trader.stores.look(() -> store.words().isOld());

@@ -3,12 +3,12 @@ package gavel.client.trader;
 import gavel.client.FoundEntries;
 import gavel.protocol.api.Limits;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -92,12 +92,15 @@ final class Skipping {
                 .orElse(0);
     }
 
-    /** The revisions of the committed sets from that book on that are not whole. */
-    LongStream lackedSets(FoundEntries found) {
+    /** The revisions of the committed sets from that book on that are not whole. The latest book, which may spare the rest, is first. */
+    Stream<Long> lackedSets(FoundEntries found) {
         long book = lastBook(found);
-        return commits(found)
+        Comparator<Word> latestFirst =
+                Comparator.comparingLong(Skipping::revision).reversed();
+        return Stream.concat(books(found).sorted(latestFirst), commits(found).sorted(latestFirst))
                 .filter(commit -> revision(commit) >= book && !isWhole(commit))
-                .mapToLong(Skipping::revision);
+                .map(Skipping::revision)
+                .distinct();
     }
 
     private Stream<Word> books(FoundEntries found) {

@@ -303,6 +303,10 @@ final class Words {
         return holdings;
     }
 
+    boolean isConfidential() {
+        return terms.filter(it -> it.listing().isConfidential()).isPresent();
+    }
+
     boolean hasLimit() {
         return terms.filter(Terms::hasLimit).isPresent();
     }
