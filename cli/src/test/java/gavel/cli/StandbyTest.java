@@ -228,7 +228,7 @@ class StandbyTest {
             var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom()))
                     .getFirst());
             for (int price = 50; price < 58; price++) {
-                surf.run(surf.home, "bid set " + own.file("lot,amount\nnorth," + price));
+                surf.run(surf.home, "bid set " + own.file("lot,amount\nsouth,60\nnorth," + price));
             }
             surf.run(surf.home, "bid send " + own.file("lot,amount\n" + "east,70\n".repeat(4_500)));
             own.weather.setsAskedFor.clear();
