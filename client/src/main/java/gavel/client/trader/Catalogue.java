@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 
 /** The cluster's auctions and the account's admissions as last heard, so that a change can be stored in an outage. Thread-safe. */
 final class Catalogue {
-    private static final Comparator<AuctionInfo> PROGRESS = Comparator.comparing(AuctionInfo::stage)
+    private static final Comparator<AuctionInfo> PROGRESS = Comparator.comparing(Catalogue::isSettled)
+            .thenComparing(AuctionInfo::stage)
             .thenComparingInt(auction -> auction.withdrawnLots().size());
 
     private final Journal journal;
@@ -85,7 +86,7 @@ final class Catalogue {
         Set<Digest> over = new HashSet<>();
         Set<String> settledLater = new HashSet<>();
         for (AuctionInfo listing : all().reversed()) {
-            if (listing.stage() == Stage.SETTLED) {
+            if (isSettled(listing)) {
                 settledLater.add(listing.name());
             }
             if (settledLater.contains(listing.name())) {
@@ -95,9 +96,22 @@ final class Catalogue {
         return over;
     }
 
-    /** A stage never goes back, and no withdrawn lot returns, though validators that lag may say so. */
+    /**
+     * A stage never goes back, and no withdrawn lot returns, though validators that lag may say so. Liars may call a settled auction a
+     * cancelled listing of another, whose marks would then show equal amounts. So a settlement is final, and nothing else changes a name.
+     */
     synchronized void hear(AuctionInfo news) {
-        auctions.merge(news.id(), news, (old, _) -> PROGRESS.compare(old, news) < 0 ? news : old);
+        auctions.merge(
+                news.id(),
+                news,
+                (old, _) -> PROGRESS.compare(old, news) < 0
+                                && (isSettled(news) || news.name().equals(old.name()))
+                        ? news
+                        : old);
+    }
+
+    private static boolean isSettled(AuctionInfo auction) {
+        return auction.stage() == Stage.SETTLED;
     }
 
     synchronized void hear(List<AuctionInfo> listed) {

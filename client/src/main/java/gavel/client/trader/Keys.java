@@ -47,6 +47,24 @@ final class Keys {
         return all().stream().filter(key -> key.verifyingKey().equals(wanted)).findFirst();
     }
 
+    /**
+     * Throws if the listing has taken a newer key, which it has not put out. The validators that name a listing's key may all be
+     * liars, and the older one may be a thief's.
+     */
+    void requireNoNewerInUse(SigningKey named, Words listing) {
+        if (keys.isEmpty()) {
+            reload();
+        }
+        if (keys.stream()
+                .map(SigningKey::verifyingKey)
+                .takeWhile(key -> !key.equals(named.verifyingKey()))
+                .anyMatch(listing::hasReceiptUnder)) {
+            throw new ClusterException(
+                    false,
+                    "nothing was sent or stored: validators name an older key than the one that has this auction's receipts");
+        }
+    }
+
     /** Asks with each key until one is not refused. */
     <T> T withAny(Function<SigningKey, T> question) {
         Set<String> refusals = new LinkedHashSet<>();

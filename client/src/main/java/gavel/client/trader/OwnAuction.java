@@ -148,7 +148,7 @@ final class OwnAuction {
                         trader.name() + " is not admitted to " + info().name()
                                 + ": the exchange suspended it from that auction, or enrolled it after the close"))
                 .key();
-        return trader.keys
+        SigningKey key = trader.keys
                 .find(taken)
                 .or(() -> {
                     trader.keys.reload();
@@ -156,6 +156,8 @@ final class OwnAuction {
                 })
                 .orElseThrow(() -> new IllegalArgumentException(
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
+        trader.keys.requireNoNewerInUse(key, store.words());
+        return key;
     }
 
     Setting setting(Survey.Reading reading, Caller caller) {

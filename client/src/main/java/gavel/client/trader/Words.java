@@ -247,6 +247,14 @@ final class Words {
         return voided.isEmpty() && keys.stream().allMatch(used -> key.equals(Optional.of(used)));
     }
 
+    /** Whether an entry with this key is known to count. */
+    boolean hasReceiptUnder(VerifyingKey key) {
+        return keys.contains(key)
+                && !voided.contains(key)
+                && all().stream()
+                        .anyMatch(word -> word.isProven() && word.entry.key(0).equals(key));
+    }
+
     /** Whether any word's row is known. */
     boolean hasRows() {
         return hasRows;
