@@ -6,15 +6,21 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import gavel.client.Futures;
 import gavel.client.Unchecked;
+import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Outcome;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +76,25 @@ class DisclosureTest extends Market {
         assertThat(auction().closeNs()).isEqualTo(next.closeNs());
         assertThat(json("account show").findPath("held").asText()).isEqualTo("0.00");
         assertThat(ok("bid replace north 160")).contains("acknowledged");
+    }
+
+    @Test
+    void theTraderHearsOfAnEarlierCloseThatItsChangeMetOnTheWay() throws IOException {
+        open("overtaken");
+        ok("bid place north 150");
+        Path lots = file("lots", LOTS);
+        AtomicBoolean postponed = new AtomicBoolean();
+        Request change =
+                new Request.Replace(List.of(new Repricing(BidName.of("north"), new Money(16_000), Optional.empty())));
+
+        var outcome = withBids(bids -> bids.send(change, Consent.NONE, (_, _) -> {
+            if (!postponed.getAndSet(true)) {
+                ok("exchange postpone %s --name %s --reason Fog --close +20m --earlier", lots, name);
+            }
+        }));
+
+        assertThat(outcome.caveats().alerts()).anyMatch(alert -> alert.contains("now closes earlier"));
+        assertThat(json("account show").findPath("held").asText()).isEqualTo("0.00");
     }
 
     /** Returns a public listing of the same name. */

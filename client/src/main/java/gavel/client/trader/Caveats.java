@@ -3,6 +3,7 @@ package gavel.client.trader;
 import gavel.protocol.Money;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a trader must be told beside the states of its bids.
@@ -27,6 +28,11 @@ public record Caveats(Optional<String> doubt, Optional<Money> excess, List<Strin
     public static String overexposure(Money excess) {
         return "the account's bids could cost " + excess
                 + " more than its funds, so the cheapest may be unfunded: withdraw or lower some";
+    }
+
+    Caveats withAlert(String alert) {
+        return new Caveats(
+                doubt, excess, Stream.concat(alerts.stream(), Stream.of(alert)).toList(), notes);
     }
 
     Caveats orInDoubt(Optional<String> why) {

@@ -189,11 +189,15 @@ final class Command {
             dateOnceRead(stored, read.answer());
         }
         Outcome outcome = deliver(Optional.of(request), stored);
-        return needsRenewal(stored, request, outcome)
-                ? giveAgain(stored.auction(), Renewal.pinned(request, outcome))
+        if (!needsRenewal(stored, request, outcome)) {
+            return outcome;
+        }
+        return whyNotFollowed(request, stored.auction(), route(stored.auction(), request))
+                .map(why -> new Outcome(
+                        outcome.auction(), outcome.rows(), outcome.caveats().withAlert(why)))
+                .orElseGet(() -> giveAgain(stored.auction(), Renewal.pinned(request, outcome))
                         .map(second -> Renewal.merged(request, outcome, second))
-                        .orElse(outcome)
-                : outcome;
+                        .orElse(outcome));
     }
 
     /** Sends the folder's own last words that have no receipt or no date. It reads first only if it has to. */
@@ -258,9 +262,9 @@ final class Command {
             return read(addressed, request, preview);
         }
         requireReady(auction, request, reading);
-        if (request instanceof Request.Replace && !auction.equals(addressed)) {
-            requireAsSecret(addressed, auction);
-        }
+        whyNotFollowed(request, addressed, auction).ifPresent(why -> {
+            throw nothingSent(true, why);
+        });
         return new Read(auction, answer, reading);
     }
 
@@ -471,15 +475,23 @@ final class Command {
     }
 
     /** The exchange could otherwise have an amount opened sooner, or shown to more, than its trader had agreed to. */
-    private static void requireAsSecret(OwnAuction addressed, OwnAuction successor) {
-        boolean closesEarlier = successor.info().closeNs() < addressed.info().closeNs();
-        if (closesEarlier || (addressed.isConfidential() && !successor.isConfidential())) {
-            throw nothingSent(
-                    true,
-                    "%s has been listed again, and now %s: if you accept that, give this in the new listing"
-                            .formatted(
-                                    successor.info().name(), closesEarlier ? "closes earlier" : "publishes its bids"));
+    private static Optional<String> whyNotFollowed(Request request, OwnAuction addressed, OwnAuction successor) {
+        if (!(request instanceof Request.Replace) || successor.equals(addressed)) {
+            return Optional.empty();
         }
+        boolean closesEarlier = closeNs(successor) < closeNs(addressed);
+        return Optional.of("%s has been listed again, and now %s: if you accept that, give this in the new listing"
+                        .formatted(successor.info().name(), closesEarlier ? "closes earlier" : "publishes its bids"))
+                .filter(_ -> closesEarlier || (addressed.isConfidential() && !successor.isConfidential()));
+    }
+
+    /** The id hashes the terms, but an ended listing's close is only the validators' word. */
+    private static long closeNs(OwnAuction auction) {
+        return auction.trader
+                .stores
+                .look(() -> auction.store.words().terms())
+                .map(terms -> terms.listing().closeNs())
+                .orElseGet(() -> auction.info().closeNs());
     }
 
     private static boolean isChange(Request request) {
