@@ -93,6 +93,21 @@ These were the other shapes of that search. The machine is `main` unless another
 | `place DE 20x60; set_clock; other withdraw DE; outage replace DE 40x80; place DE 40x80` | The stored amount lies under the withdrawal, so the same words need a new reference, as the answer says. | marked |
 | `set north 30; other add north 42; restart; unread withdraw north` | The unconfirmed withdrawal has only its earliest date, so it ends one bid of two until a read. Promise 8 allows that, and the model wants both or neither. | marked |
 
+## The last search
+
+It ran on the client of a223d421, with `money` and `all`, on new seeds from 50,000,000. It was to be 100,000 histories, and was stopped for lack of processor time. **Of 23,691, 138 failed.**
+
+| failures | what they are | test |
+| --- | --- | --- |
+| 130 | A command on a slow line was not confirmed. They were sorted by rule and fault, and not traced one by one. | `OrderOfInstructionsTest` |
+| 2 | A void bid's words need a new reference after a withdrawal from its lot, as above. | `ModelDifferencesTest` |
+| 3 | A stalled or sleeping `place` is taken for a repeat of the bid that an overlapping command has made. | the same |
+| 1 | A stalled `--further` on line 1, and the same words from an overlapping command, both stand. | the same |
+| 1 | Words that were replaced on line 1 are passed over, though a numbered row has put that amount on a line with a reference. | the same |
+| 1 | A `place` that is passed over exits with 2, and takes a stored withdrawal along. No fix was attempted. | `FalseAnswersTest` |
+
+The last four shapes were new, and each also fails on ee62a713.
+
 A postponement as a history's first step gave the cancelled listing's id again, since no time had passed, and the shrinker led other failures to that. Each listing now closes a second later than it would.
 
 ## Where the model was wrong

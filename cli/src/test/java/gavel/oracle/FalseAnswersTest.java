@@ -9,6 +9,7 @@ import gavel.oracle.history.Shown;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a command says of its own outcome is true. */
 class FalseAnswersTest {
@@ -188,6 +189,17 @@ class FalseAnswersTest {
                 postpone
                 other late_read> place north 20 b
                 stands nothing
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the withdrawal goes along, and it exits with 2", withExceptions = AssertionError.class)
+    void aBidThatIsPassedOverSendsNoStoredWithdrawal() {
+        check("""
+                main> set north 30, north 20
+                main> set
+                main outage> withdraw north
+                main outage> place north 20
                 """);
     }
 }

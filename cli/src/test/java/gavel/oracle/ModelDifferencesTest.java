@@ -86,4 +86,34 @@ class ModelDifferencesTest {
                 main unread> withdraw north
                 """);
     }
+
+    @Test
+    @ExpectedToFail(value = "both are confirmed, and both stand", withExceptions = AssertionError.class)
+    void aStalledNumberedBidMeetsItsWords() {
+        check("""
+                main stalled> add north 20 #1
+                other> add north 20
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it is taken for a repeat of the later one", withExceptions = AssertionError.class)
+    void aStalledBidRepeatsAnOverlappingOne() {
+        check("""
+                main> add north 20
+                main stalled> place north 30
+                other> replace north 30
+                """);
+    }
+
+    @Test
+    @ExpectedToFail(value = "they are passed over", withExceptions = AssertionError.class)
+    void oldWordsMeetALineThatKeptItsReference() {
+        check("""
+                main> place north 40
+                main> place north 50 a #2
+                main> place north 40 #2, north 30 #1
+                main> place north 40
+                """);
+    }
 }
