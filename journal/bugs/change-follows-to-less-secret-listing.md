@@ -10,7 +10,7 @@ With a close half a minute away, the amount was opened an hour early. If a confi
 **Fix.** A replacement follows only to a listing that closes no earlier and is as confidential. Otherwise the trader must give it there. A withdrawal follows always.
 
 **Two holes in that fix,** found by the same tester. It took the old close from the validators' word, which seven liars can change for a cancelled listing, and now takes it from the terms that the id hashes. Only the tester's script
-shows that. And a change that met the postponement on its way was only told to be given again, so the outcome now has an alert that names the earlier close.
+shows that. And a change that met the postponement on its way was only told to be given again, so the outcome now has an alert that names the earlier close. It still exits with 3, so a script that repeats the command by the auction's name sends the amount there.
 
 **Cost.** A change that had been sent stays stored and unconfirmed. It goes to a listing that closes earlier only once the trader has placed that bid again. A command that names its auction, and begins after the new listing, gets that listing.
 

@@ -10,6 +10,6 @@
 
 **Cost.** If a revocation brings in a key with a lower number in the folder, nothing can be sent until a quorum has been read.
 
-**Still open.** A listing's first bid has no such receipt. That needs a quorum's word on the key, which was not attempted.
+**Still open.** A listing's first bid has no such receipt. And the same tester got past the guard in four runs of five, with liars who also called the newer key revoked. Both need a quorum's word on the key, which was not attempted.
 
 **Tests.** The last three of `MisledFolderTest`, of which the last is marked.
