@@ -109,7 +109,8 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The tests' methods](test-methods.md) | what a simulated day and a rehearsal do and check, exactly |
 | [Checking lines](checking-lines.md) | how rehearsals and the simulator check lines, reads and bars |
 | [What lines cost](cost-of-lines.md) | the standard day against 3.0.0, and reads in the rush |
-| [What the fixes of 5.0.0 cost](cost-of-fixes.md) | a fifth of the standard day against 4.0.0 |
+| [What the fixes of 5.0.0 cost](cost-of-fixes.md) | the standard day, and a fifth of it, against 4.0.0 |
+| [The last checks of 5.0.0](last-checks-of-5.md) | a recorded run against every promise, and the scripts of the bugs of 4.0.0 |
 | [Full heaps and many days](full-heaps.md) | one account's flood, a full shard in eight auctions, and 420 days |
 | [Two shards](two-shards.md) | the scripts for a thousand machines, tried on fifty |
 | [The tail of the rush](the-tail.md) | four causes of slow bursts, and the guesses that lost |

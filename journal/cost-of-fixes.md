@@ -87,3 +87,18 @@ The same machine ran 8e734d4b and 04cc8990 in turn, with `--faults kill_spare --
 | time the cores waited for the host, s | 48 | 27 | 14 | 220 | 23 | 13 |
 
 By the medians, results take 17% longer, a bid takes 7% more processor time, and the last safe moment is 80 ms earlier. None of those ranges overlap.
+
+## The standard day after the last change to the validators
+
+8e734d4b and 429a2797 ran in turn as for [the whole standard day](#the-whole-standard-day), and only the newer had the busy exchange. All six runs passed the check and the audit.
+
+| run | 4.0.0, first | second | third | 429a2797, first | second | third |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush wait, ms | 1,678 | 1,949 | 2,767 | 2,165 | 2,714 | 2,951 |
+| missed bids | 4,561 | 5,387 | 5,662 | 5,071 | 4,491 | 4,381 |
+| last safe moment, ms before the close | 480 | 560 | 560 | 550 | 520 | 480 |
+| time to results, ms | 10,657 | 10,955 | 12,022 | 10,811 | 12,095 | 13,021 |
+| processor time for each bid, µs | 1,823 | 1,830 | 1,877 | 1,864 | 1,876 | 1,939 |
+| time the cores waited for the host, s | 20 | 64 | 267 | 16 | 15 | 62 |
+
+The rush wait, the time to results and the processor time were worse in each pair: by 39%, 10% and 3% in the medians. All ranges overlap.
