@@ -16,6 +16,7 @@ public final class KeySecrets {
     private static final Domain MARK = new Domain("reference-mark");
     private static final Domain UNNAMED = new Domain("unnamed-mark");
     private static final Domain LINE = new Domain("further-line");
+    private static final Domain NAMED_LINE = new Domain("named-line");
     private static final Domain SALT = new Domain("entry-salt");
     private static final Domain TAG = new Domain("set-tag");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
@@ -30,6 +31,14 @@ public final class KeySecrets {
     public KeySecrets(SigningKey key, Digest auction) {
         this.seed = Digest.fromBytes(key.seed());
         this.auction = auction;
+    }
+
+    /**
+     * The line of the bid with this reference, on a lot that is sold by the megawatt. It goes by names, so a postponement does not
+     * change it.
+     */
+    public static Line namedLine(SigningKey key, String auction, String lot, String reference) {
+        return Line.startOf(NAMED_LINE.hash(Digest.fromBytes(key.seed()), auction, lot, reference));
     }
 
     /** Stands for a trader's own reference in the headers of a lot. The empty reference has {@link Entries#NO_MARK}. */

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Tells apart one account's bids on one lot. Each entry gives a line a whole new value. A line is a number from 1, a
- * {@link KeySecrets#furtherLine keyed hash}, or the start of a plain bid's slot. Lines sort as their bytes do.
+ * {@link KeySecrets#namedLine keyed hash}, or the start of a plain bid's slot. Lines sort as their bytes do.
  */
 public record Line(long high, long low) implements Fixed, Comparable<Line> {
     public static final int SIZE = 16;

@@ -184,20 +184,20 @@ class SealerTest {
     }
 
     @Test
-    void marksAndFurtherLinesDifferBetweenKeysAuctionsAndLots() {
+    void marksAndNamedLinesDifferBetweenKeysAuctionsAndLots() {
         List<KeySecrets> secrets = List.of(
                 new KeySecrets(anna.key(), MONDAY),
                 new KeySecrets(anna.key(), TUESDAY),
                 new KeySecrets(bert.key(), MONDAY));
         assertThat(secrets.stream().flatMap(one -> Stream.of(one.mark(0, "a"), one.mark(1, "a"), one.mark(0, "b"))))
                 .doesNotHaveDuplicates();
-        assertThat(secrets.stream()
-                        .flatMap(one -> Stream.of(
-                                one.furtherLine(0, DEPOSIT, "", 0),
-                                one.furtherLine(1, DEPOSIT, "", 0),
-                                one.furtherLine(0, Money.ZERO, "", 0),
-                                one.furtherLine(0, DEPOSIT, "a", 0),
-                                one.furtherLine(0, DEPOSIT, "", 1))))
+        assertThat(Stream.of(anna.key(), bert.key())
+                        .flatMap(key -> Stream.of(
+                                KeySecrets.namedLine(key, "monday", "north", "a"),
+                                KeySecrets.namedLine(key, "tuesday", "north", "a"),
+                                KeySecrets.namedLine(key, "monday", "south", "a"),
+                                KeySecrets.namedLine(key, "monday", "north", "b"),
+                                KeySecrets.namedLine(key, "monday", "nort", "ha"))))
                 .doesNotHaveDuplicates();
     }
 

@@ -49,7 +49,7 @@ class LineVectorsTest {
             int shard,
             byte[] seed,
             List<Dated> revisions,
-            List<Further> furtherLines,
+            List<Named> namedLines,
             List<Sealed> entries,
             Linked linked,
             WholeSet set,
@@ -58,7 +58,7 @@ class LineVectorsTest {
     /** The time is text, since it is beyond a JavaScript number. */
     record Dated(String timeNs, long revision) {}
 
-    record Further(int lot, Money amount, Optional<Integer> megawatts, String reference, int twin, Line line) {}
+    record Named(String auctionName, String lotName, String reference, Line line) {}
 
     /** {@code random} is what sealing draws, in order: 32 bytes for the salt, 64 for a write-only r, and 64 for s. */
     record Sealed(
@@ -125,7 +125,7 @@ class LineVectorsTest {
 
     private Vectors vectors() {
         Revision now = Revision.at(NOW_NS);
-        Further further = further(2, AMOUNT, "süd/7", 0);
+        Named named = named("2027-03-01", "DE-FR-13", "süd/7");
         return new Vectors(
                 ClusterFile.of(cluster),
                 auction,
@@ -136,17 +136,17 @@ class LineVectorsTest {
                                 Long.toString(timeNs), Revision.at(timeNs).value()))
                         .toList(),
                 List.of(
-                        further,
-                        further(2, AMOUNT, "süd/7", 1),
-                        further(0, Money.MAX, "", 0),
-                        new Further(2, AMOUNT, Optional.of(673), "a", 1, secrets.furtherLine(2, AMOUNT, 673, "a", 1))),
+                        named,
+                        named("2027-03-01", "DE-FR-13", "base"),
+                        named("day", "ab", "c"),
+                        named("day", "a", "bc")),
                 List.of(
                         sealed(2, Line.FIRST, now, "", Optional.of(AMOUNT), false),
-                        sealed(2, further.line(), now, "süd/7", Optional.of(AMOUNT), false),
+                        sealed(2, named.line(), now, "süd/7", Optional.of(AMOUNT), false),
                         sealed(0, Line.numbered(300), new Revision(Revision.MOST), "a", Optional.of(Money.MAX), false),
                         sealed(1, Line.FIRST, new Revision(Revision.LEAST), "a", Optional.of(AMOUNT), true),
-                        sealed(2, further.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
-                linked(now, further.line()),
+                        sealed(2, named.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
+                linked(now, named.line()),
                 set(now),
                 IntStream.range(0, 6).mapToObj(LineVectorsTest::book).toList());
     }
@@ -195,9 +195,8 @@ class LineVectorsTest {
                 .getFirst();
     }
 
-    private Further further(int lot, Money amount, String reference, int twin) {
-        return new Further(
-                lot, amount, Optional.empty(), reference, twin, secrets.furtherLine(lot, amount, reference, twin));
+    private Named named(String auctionName, String lot, String reference) {
+        return new Named(auctionName, lot, reference, KeySecrets.namedLine(bidder.key(), auctionName, lot, reference));
     }
 
     private Sealed sealed(

@@ -38,27 +38,27 @@ class HeaderSecrecyTest {
 
     @Test
     void aPriceThatWasOpenedOnMondayCannotBeRecognisedOnTuesday() {
-        Entries monday = further(MONDAY, victim, 0, PRICE, REFERENCE);
+        Entries monday = named(MONDAY, victim, 0, PRICE, REFERENCE);
 
-        assertThat(words(further(TUESDAY, victim, 0, PRICE, REFERENCE))).doesNotContainAnyElementsOf(words(monday));
-        assertThat(words(further(MONDAY, victim, 0, PRICE, REFERENCE)))
+        assertThat(words(named(TUESDAY, victim, 0, PRICE, REFERENCE))).doesNotContainAnyElementsOf(words(monday));
+        assertThat(words(named(MONDAY, victim, 0, PRICE, REFERENCE)))
                 .as("the control, in which nothing differs")
                 .isEqualTo(words(monday));
     }
 
     @Test
     void norCanOnePriceAndReferenceOnTwoLots() {
-        assertThat(words(further(MONDAY, victim, 1, PRICE, REFERENCE)))
-                .doesNotContainAnyElementsOf(words(further(MONDAY, victim, 0, PRICE, REFERENCE)));
+        assertThat(words(named(MONDAY, victim, 1, PRICE, REFERENCE)))
+                .doesNotContainAnyElementsOf(words(named(MONDAY, victim, 0, PRICE, REFERENCE)));
     }
 
     @Test
     void aRightGuessCanBeConfirmedOnlyWithTheKey() {
-        Entries bid = further(MONDAY, victim, 0, PRICE, REFERENCE);
+        Entries bid = named(MONDAY, victim, 0, PRICE, REFERENCE);
         SigningKey ofThePublicKey = SigningKey.fromSeed(victim.verifyingKey().bytes());
 
         for (SigningKey guesser : List.of(SigningKey.generate(dice), ofThePublicKey)) {
-            assertThat(words(further(MONDAY, guesser, 0, PRICE, REFERENCE))).doesNotContainAnyElementsOf(words(bid));
+            assertThat(words(named(MONDAY, guesser, 0, PRICE, REFERENCE))).doesNotContainAnyElementsOf(words(bid));
             assertThat(MONDAY.readBack(guesser, bid)).containsExactly(Amounts.UNOPENABLE);
         }
         assertThat(MONDAY.readBack(victim, bid)).containsExactly(PRICE.cents());
@@ -79,9 +79,9 @@ class HeaderSecrecyTest {
         int[] flips = new int[Entries.U_AT * Byte.SIZE];
         for (int trial = 0; trial < trials; trial++) {
             SigningKey key = SigningKey.generate(dice);
-            byte[] one = further(MONDAY, key, 0, PRICE, "a").bytes();
+            byte[] one = named(MONDAY, key, 0, PRICE, "a").bytes();
             byte[] other =
-                    further(MONDAY, key, 0, new Money(PRICE.cents() + 1), "b").bytes();
+                    named(MONDAY, key, 0, new Money(PRICE.cents() + 1), "b").bytes();
             for (int bit = 0; bit < flips.length; bit++) {
                 flips[bit] += (one[bit / Byte.SIZE] ^ other[bit / Byte.SIZE]) >> bit % Byte.SIZE & 1;
             }
@@ -94,9 +94,10 @@ class HeaderSecrecyTest {
                 .allMatch(count -> Math.abs(count - trials / 2) < 50);
     }
 
-    private static Entries further(Sealer day, SigningKey key, int lot, Money price, String reference) {
+    private static Entries named(Sealer day, SigningKey key, int lot, Money price, String reference) {
         KeySecrets secrets = new KeySecrets(key, day.auction());
-        return seal(day, key, lot, secrets.furtherLine(lot, price, reference, 0), secrets.mark(lot, reference), price);
+        Line line = KeySecrets.namedLine(key, day.equals(MONDAY) ? "monday" : "tuesday", "lot-" + lot, reference);
+        return seal(day, key, lot, line, secrets.mark(lot, reference), price);
     }
 
     private static Entries seal(Sealer day, SigningKey key, int lot, Line line, long mark, Money price) {

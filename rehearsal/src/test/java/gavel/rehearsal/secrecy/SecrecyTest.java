@@ -163,7 +163,11 @@ class SecrecyTest {
                         .mapToObj(twin -> Sealer.Value.bid(
                                 victim,
                                 0,
-                                secrets.furtherLine(0, BID, REFERENCE, twin),
+                                KeySecrets.namedLine(
+                                        victim.key(),
+                                        listing.name(),
+                                        listing.lots().getFirst().name(),
+                                        REFERENCE + twin),
                                 Revision.at(0),
                                 secrets.mark(0, REFERENCE),
                                 BID,
