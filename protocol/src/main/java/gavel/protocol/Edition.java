@@ -9,7 +9,10 @@ import java.util.Optional;
 public enum Edition {
     /** Also that of everything before 4.0.0. */
     V4,
-    V5;
+    /** A mark names a bid, and ends it on any line. */
+    V5,
+    /** Every entry has a line and a date, and none has a condition. A mark is only a label. */
+    V6;
 
     public static final Edition NEWEST = V5;
 

@@ -106,6 +106,11 @@ final class ShardAudit {
                                     batch.entries().lot(i) < day.result().lots().size()),
                     Finding.Kind.CUT,
                     lane.name(batch.header().number()) + " has an entry for a lot that is not listed");
+            Fault.unless(
+                    !day.auction().hasLines()
+                            || batch.entries().isAdmissible(day.auction().rules()),
+                    Finding.Kind.CUT,
+                    lane.name(batch.header().number()) + " has an entry in a form that this auction does not take");
         }
         return batches;
     }

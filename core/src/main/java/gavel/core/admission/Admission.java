@@ -322,7 +322,7 @@ public final class Admission {
         if (auction.get().isWithdrawn(entry.lot(0)) && !entry.isMember(0) && !entry.isCommit(0)) {
             return Optional.of(Reason.LOT_WITHDRAWN);
         }
-        if (auction.get().hasLines() && !entry.isAdmissible()) {
+        if (auction.get().hasLines() && !entry.isAdmissible(auction.get().rules())) {
             return Optional.of(Reason.OUTDATED_ENTRY);
         }
         Bidders bidders = auction.get().bidders();

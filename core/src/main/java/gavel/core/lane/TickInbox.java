@@ -4,6 +4,7 @@ import gavel.core.host.Self;
 import gavel.core.host.SignatureAllowance;
 import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -40,6 +41,7 @@ public final class TickInbox {
     private final Self self;
     private final int lots;
     private final boolean takesEntries;
+    private final Edition rules;
     private final Replica replica;
     private final Allowances allowances;
     private final List<Arrival> waiting = new ArrayList<>();
@@ -50,6 +52,7 @@ public final class TickInbox {
         this.self = self;
         this.lots = auction.listing().lots().size();
         this.takesEntries = auction.hasLines();
+        this.rules = auction.rules();
         this.replica = replica;
         this.allowances = allowances;
         this.weightBySender = new int[self.cluster().size() + 1];
@@ -153,7 +156,7 @@ public final class TickInbox {
      */
     private boolean mayCount(StoredBatch stored) {
         Entries entries = stored.entries();
-        return takesEntries ? stored instanceof Batch && entries.isAdmissible() : replica.absorb(stored.carried());
+        return takesEntries ? stored instanceof Batch && entries.isAdmissible(rules) : replica.absorb(stored.carried());
     }
 
     private Check check(int sender, Votes list) {

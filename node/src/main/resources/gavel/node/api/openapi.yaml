@@ -1136,7 +1136,7 @@ components:
       enum: [public, confidential]
     Edition:
       type: string
-      enum: [v4, v5]
+      enum: [v4, v5, v6]
     Element:
       {type: string, pattern: '^[0-9a-f]{64}$'}
     Elements:

@@ -17,7 +17,8 @@ public enum Reason {
     NOT_READY("this validator is still catching up"),
     /** No validator gives it now. It keeps its place because reasons are sent and stored by number. */
     OVERTAKEN("another client has changed the bid since this change was given"),
-    OUTDATED_ENTRY("the entry has the layout of a release before 4.0.0, so upgrade the program that made it"),
+    OUTDATED_ENTRY("this auction takes no entry in that form of an earlier release. Upgrade the program that made it,"
+            + " and give the bid again with a line, a date and no condition"),
     OLD_AUCTION("a release before 4.0.0 listed this auction, so it closes with the entries that it has"),
     KEY_REVOKED("the exchange has revoked this key, so none of its entries count in this auction"),
     ACCOUNT_SUSPENDED("the exchange has suspended the account, so none of its entries count in this auction"),

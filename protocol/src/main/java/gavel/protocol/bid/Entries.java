@@ -6,6 +6,7 @@ import gavel.crypto.sign.SignatureBatch;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.Proof;
+import gavel.protocol.Edition;
 import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Lane entries (bids and withdrawals) laid end to end, read in place: a day is a few thousand arrays, not millions of
@@ -83,9 +85,10 @@ public record Entries(byte[] bytes) {
         return layout(bytes) instanceof OldLayout;
     }
 
-    /** Whether validators take entries of these forms. */
-    public boolean isAdmissible() {
-        return !isOld();
+    /** Whether an auction with lines takes entries of these forms, if it was listed under these rules. */
+    public boolean isAdmissible(Edition rules) {
+        return !isOld()
+                && (!rules.has(Edition.V6) || IntStream.range(0, count()).allMatch(this::isDatedAndUnconditional));
     }
 
     public int entrySize() {
@@ -283,6 +286,10 @@ public record Entries(byte[] bytes) {
         Layout.Offsets of = layout(bytes).offsets();
         sha.update(bytes, at + of.proof(), of.signature() - of.proof());
         return Digest.read(sha.digest(), 0);
+    }
+
+    private boolean isDatedAndUnconditional(int index) {
+        return revision(index) >= Revision.FIRST_DATE && !(scope(index) instanceof Scope.Conditional);
     }
 
     private byte[] part(int index, int from, int to) {

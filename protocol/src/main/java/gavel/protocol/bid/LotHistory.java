@@ -228,9 +228,9 @@ public final class LotHistory<E> {
         return IntStream.range(0, count).mapToObj(at -> new Fate<>(history, at));
     }
 
-    /** Whether a mark names a bid in an auction with these rules. Before, it only told a conditional change from another bid's. */
+    /** Whether a mark ends bids in an auction with these rules. Before, it only told a conditional change from another bid's, and since it is only a label. */
     public static boolean hasMarks(Edition rules) {
-        return rules.has(Edition.V5);
+        return rules == Edition.V5;
     }
 
     /** Whether a sweep with the first date ends an entry in its reach that has the second. A plain bid has none. */

@@ -11,6 +11,9 @@ public record Revision(long value) {
     /** A plain bid has revision 0, and the others below this were the counts of releases before 4.0.0. */
     public static final long LEAST = 1 << 16;
 
+    /** Releases before 6.0.0 put an entry below this if they could not date it. Only their auctions take such a one. */
+    public static final long FIRST_DATE = 2 * LEAST;
+
     public static final long MOST = (1L << 40) - 1;
 
     private static final long EPOCH_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
@@ -25,12 +28,13 @@ public record Revision(long value) {
     }
 
     public static Revision at(long validatorsTimeNs) {
-        return new Revision(Math.clamp(TimeUnit.NANOSECONDS.toMillis(validatorsTimeNs) - EPOCH_MS, LEAST, LAST_DATE));
+        return new Revision(
+                Math.clamp(TimeUnit.NANOSECONDS.toMillis(validatorsTimeNs) - EPOCH_MS, FIRST_DATE, LAST_DATE));
     }
 
-    /** For a copy of an entry with this revision, which may be a plain bid's 0. */
+    /** For a copy of an entry with this revision, which may be no date, as a plain bid's 0 is. */
     public static Revision copyOf(long revision) {
-        return new Revision(Math.max(LEAST, revision));
+        return new Revision(Math.max(FIRST_DATE, revision));
     }
 
     /** This revision, raised if it would not override an entry with the one that was seen. */

@@ -10,7 +10,10 @@ import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +46,8 @@ public final class Ledger {
     private long checkpointHeight;
     private long upgradedAt;
 
-    /** The height at which it left its roster's edition, or 0. */
-    private volatile long v5At;
+    /** The editions that it has adopted, by the heights of their blocks. */
+    private final NavigableMap<Long, Edition> adopted = new ConcurrentSkipListMap<>();
 
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
@@ -83,7 +86,8 @@ public final class Ledger {
 
     /** What a reader of the block or checkpoint at this height must know. Safe on any thread. */
     public Edition rulesAt(long block) {
-        return v5At > 0 && block >= v5At ? Edition.V5 : cluster.roster().rules();
+        Map.Entry<Long, Edition> last = adopted.floorEntry(block);
+        return last == null ? cluster.roster().rules() : last.getValue();
     }
 
     /** {@link Auction#rules} for one that has ended. */
@@ -335,8 +339,10 @@ public final class Ledger {
                         succession.isRecalled(),
                         accounts.allowances().rows()))
                 .filter(kept -> !kept.isEmpty());
-        Optional<Snapshot.V5> v5 = Optional.of(
-                        new Snapshot.V5(v5At, orders.oldReferences().image()))
+        Optional<Snapshot.V5> v5 = Optional.of(new Snapshot.V5(
+                        adoptedAt(Edition.V5).orElse(0L),
+                        adoptedAt(Edition.V6),
+                        orders.oldReferences().image()))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines, v5),
@@ -377,12 +383,20 @@ public final class Ledger {
         payouts.restore(snapshot.payouts(), snapshot.upgrade().map(Snapshot.Upgrade::payouts));
         orders.restore(snapshot.orders(), snapshot.upgrade().map(Snapshot.Upgrade::topics));
         snapshot.v5().ifPresent(v5 -> {
-            v5At = v5.height();
+            Optional.of(v5.height()).filter(at -> at > 0).ifPresent(at -> adopted.put(at, Edition.V5));
+            v5.v6Height().ifPresent(at -> adopted.put(at, Edition.V6));
             orders.oldReferences().restore(v5.oldReferences());
         });
         succession.restore(snapshot.predecessor(), snapshot.successor());
         succession.restoreNames(snapshot.inheritedNames().stream());
         auctions.restore(snapshot);
+    }
+
+    private Optional<Long> adoptedAt(Edition edition) {
+        return adopted.entrySet().stream()
+                .filter(adoption -> adoption.getValue() == edition)
+                .map(Map.Entry::getKey)
+                .findFirst();
     }
 
     private void apply(Command command) {
@@ -399,7 +413,7 @@ public final class Ledger {
                 publish.copies().forEach(copy -> get(copy.auction()).addBlind(copy));
             case Command.HoldShard(Digest id, int shard, var _) -> get(id).hold(shard);
             case Command.Settle(Settlement settlement) -> settle(get(settlement.auction()), settlement);
-            case Command.AdoptRules _ -> v5At = height;
+            case Command.AdoptRules adopt -> adopted.put(height, adopt.edition());
         }
     }
 

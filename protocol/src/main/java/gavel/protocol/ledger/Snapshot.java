@@ -59,13 +59,19 @@ public record Snapshot(
     }
 
     /**
-     * What the ledger keeps under {@link Edition#V5}.
+     * What the ledger keeps from {@link Edition#V5} on.
      *
-     * @param height that of the block which adopted it, or 0 if the roster has it
+     * @param height that of the block which adopted it, or 0 if none did
+     * @param v6Height the same for {@link Edition#V6}
      */
-    public record V5(long height, Bytes oldReferences) {
+    public record V5(long height, @Added Optional<Long> v6Height, Bytes oldReferences) {
+        /** What a ledger must have reached to take it over. */
+        Edition edition() {
+            return v6Height.isPresent() ? Edition.V6 : Edition.V5;
+        }
+
         boolean isEmpty() {
-            return height == 0 && oldReferences.array().length == 0;
+            return height == 0 && v6Height.isEmpty() && oldReferences.array().length == 0;
         }
     }
 

@@ -99,7 +99,7 @@ final class Succession {
     }
 
     /**
-     * Under the rules of 4.0.0 it refuses a state that that release cannot read, since such a refusal may be in the log.
+     * Under the rules of an earlier release it refuses a state that that release cannot read, since such a refusal may be in the log.
      *
      * @param takeOver rules on the whole state, once its last page is here
      */
@@ -129,7 +129,7 @@ final class Succession {
             });
         }
         Snapshot state = decode(received);
-        require(state.v5().isEmpty() || rules.has(Edition.V5));
+        require(state.v5().map(Snapshot.V5::edition).map(rules::has).orElse(true));
         return takeOver.apply(state).and(() -> restore(Optional.of(previous.id()), Optional.empty()));
     }
 
