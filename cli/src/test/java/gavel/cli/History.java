@@ -188,6 +188,7 @@ record History(String title, List<String> steps) {
                             ? word.group()
                             : venue.file(table(word.group(1))).toString())
                     .toList();
+            String answers = step.group("answers") == null ? "0" : filledIn(step.group("answers"));
             Supplier<Ran> command = () -> player.run(machines.get(step.group("who")), faults, words);
             Ran ran = conditions.contains("closing") ? venue.weather.closingAt(player.close(), command) : command.get();
             if (line.startsWith("account new-key")) {
@@ -197,11 +198,10 @@ record History(String title, List<String> steps) {
                     .matcher(ran.out())
                     .results()
                     .forEach(slot -> values.put("{slot}", slot.group(1)));
-            String answers = step.group("answers") == null ? "0" : step.group("answers");
             Map<Integer, String> byExit = Stream.of(answers.split(" \\| "))
                     .collect(Collectors.toMap(answer -> answer.charAt(0) - '0', answer -> answer.substring(1)));
             assertThat(byExit).as(player::story).containsKey(ran.exit());
-            SAID.matcher(filledIn(byExit.getOrDefault(ran.exit(), "")))
+            SAID.matcher(byExit.getOrDefault(ran.exit(), ""))
                     .results()
                     .forEach(said -> assertThat((ran.out() + ran.err()).contains(said.group(2)))
                             .as(() -> player.story() + "It should say " + said.group())

@@ -169,8 +169,12 @@ public final class BidCommand {
             Bids.Proof proof = trader.bids(auction).evidence(bid);
             Evidence receipt = proof.evidence();
             receipt.write(file);
+            String book = receipt.subject().equals(receipt.slot())
+                    ? ""
+                    : " It is that of the book's commit, " + receipt.slot() + ".";
             printExactly(
-                    receipt, out -> out.println("Wrote the receipt for slot " + receipt.slot() + " to " + file + "."));
+                    receipt,
+                    out -> out.printf("Wrote the receipt for slot %s to %s.%s%n", receipt.subject(), file, book));
             proof.doubt().ifPresent(why -> note("Another machine may have changed the bid since: " + why + "."));
             // Once the auction is archived, asking again would tell no more.
             return proof.doubt().isEmpty() || auction.hasEnded() ? Exit.OK : Exit.UNAVAILABLE;

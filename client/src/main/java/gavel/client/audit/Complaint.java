@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 /**
  * The answer to "my bid was lost". A receipt names a place in a lane, so it needs neither the bid nor the trader's word.
  *
+ * @param slot that of the entry which the file asks about
  * @param row the slot's row, if it has one
  */
 public record Complaint(Verdict verdict, Digest slot, String reason, Optional<RevealedRow> row) {
@@ -164,12 +165,15 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 Export.rows(rank.shard()).name() + " is not the list that the validators signed");
         if (batch.entries().isCommit(rank.index())) {
             List<RevealedRow> members = rows.committedBy(claim.slot());
-            boolean isABook =
-                    !members.isEmpty() && batch.entries().scope(rank.index()).equals(Scope.SWEEP);
-            return claim.dropped()
-                    .filter(_ -> isABook)
-                    .map(bid -> ofDropped(claim, bid, members.getFirst().account(), rows))
-                    .orElseGet(() -> ofSet(claim, members));
+            if (members.isEmpty() || claim.dropped().isEmpty()) {
+                return ofSet(claim, members);
+            }
+            return batch.entries().scope(rank.index()).equals(Scope.SWEEP)
+                    ? ofDropped(claim, members.getFirst().account(), rows)
+                    : of(Verdict.FALSE_RECEIPT, claim, "the receipt is real, but its set is no book and drops no bid");
+        }
+        if (!claim.subject().equals(claim.slot())) {
+            return of(Verdict.FALSE_RECEIPT, claim, "the receipt is real, but it is another entry's and no book's");
         }
         boolean wellSigned = checked.wellSigned().get(rank.index())
                 && day.admits(batch.entries().key(rank.index()), rank.shard());
@@ -180,9 +184,9 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
                 .orElseGet(() -> of(Verdict.LOST, claim, "it is in the cut, and the signed rows leave it out"));
     }
 
-    private static Complaint ofDropped(ReceiptFile claim, Digest bid, String account, RowList rows) {
+    private static Complaint ofDropped(ReceiptFile claim, String account, RowList rows) {
         return rows.rows()
-                .filter(row -> row.slot().equals(bid))
+                .filter(row -> row.slot().equals(claim.subject()))
                 .findFirst()
                 .map(row -> row.account().equals(account)
                         ? honoured(row)
@@ -275,6 +279,6 @@ public record Complaint(Verdict verdict, Digest slot, String reason, Optional<Re
     }
 
     private static Complaint of(Verdict verdict, Evidence claim, String reason) {
-        return new Complaint(verdict, claim.slot(), reason, Optional.empty());
+        return new Complaint(verdict, claim.subject(), reason, Optional.empty());
     }
 }

@@ -35,8 +35,8 @@ record Proofs(View view) {
                     : new ClusterException(false, problem + " yet. Name an earlier slot for its receipt");
         });
         return new Bids.Proof(
-                evidence instanceof ReceiptFile receipt
-                        ? dropped.map(bid -> receipt.dropping(bid.slot)).orElseGet(() -> receipt.about(word.slot))
+                evidence instanceof ReceiptFile receipt && dropped.isPresent()
+                        ? receipt.dropping(dropped.get().slot)
                         : evidence,
                 reading.doubt());
     }
@@ -46,10 +46,14 @@ record Proofs(View view) {
         if (lines.size() > 1) {
             throw new IllegalArgumentException(name.ambiguity(lines.size()));
         }
-        List<Word> here = lines.stream()
+        List<Word> all = lines.stream()
                 .flatMap(line -> line.all().stream())
                 .filter(word -> word.listing.equals(view.present()))
                 .toList();
+        // A book's commit says nothing of a line that has had no bid.
+        boolean hadBid = all.stream().anyMatch(word -> !word.isWithdrawal());
+        List<Word> here =
+                all.stream().filter(word -> hadBid || !word.isCommit()).toList();
         if (here.isEmpty()) {
             throw reading.shortfall()
                     .<RuntimeException>map(shortfall -> shortfall)

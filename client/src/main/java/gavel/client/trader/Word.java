@@ -223,8 +223,9 @@ final class Word {
         return revealed.filter(_ -> source.isEmpty()).map(it -> it.row().status());
     }
 
+    /** It names this entry, also where the receipt is that of its book. */
     Optional<Evidence> evidence() {
-        return receipt.<Evidence>map(it -> new ReceiptFile(witness().slot, it))
+        return receipt.<Evidence>map(it -> new ReceiptFile(witness().slot, it).about(slot))
                 .or(() -> revealed.flatMap(Fact.Revealed::proof).map(proof -> new RowProofFile(slot, proof)));
     }
 

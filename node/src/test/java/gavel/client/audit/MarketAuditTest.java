@@ -19,6 +19,7 @@ import gavel.protocol.tally.Charges;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
+import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,6 +156,19 @@ class MarketAuditTest {
                         Complaint.Verdict.COUNTED,
                         Complaint.Verdict.EXCLUDED,
                         Complaint.Verdict.FALSE_RECEIPT);
+    }
+
+    @Test
+    void noReceiptGivesItsVerdictToABidThatItSaysNothingOf() {
+        ReceiptFile winner = uneven.getFirst();
+        Digest loser = uneven.get(1).slot();
+        assertThat(List.of(
+                        winner.about(loser),
+                        winner.dropping(loser),
+                        uneven.getLast().dropping(loser)))
+                .extracting(receipt -> Complaint.settle(day.cluster, deposits.export(), receipt))
+                .extracting(Complaint::verdict, Complaint::slot)
+                .containsOnly(tuple(Complaint.Verdict.FALSE_RECEIPT, loser));
     }
 
     @Test

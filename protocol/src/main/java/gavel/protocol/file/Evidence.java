@@ -7,6 +7,11 @@ import java.nio.file.Path;
 public interface Evidence {
     Digest slot();
 
+    /** The entry that is asked about. A book's receipt is of its commit's slot, and speaks for another. */
+    default Digest subject() {
+        return slot();
+    }
+
     static Evidence read(Path file) {
         return RowProofFile.FORMAT.matches(file) ? RowProofFile.FORMAT.read(file) : ReceiptFile.FORMAT.read(file);
     }

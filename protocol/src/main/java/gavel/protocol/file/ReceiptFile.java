@@ -30,6 +30,11 @@ public record ReceiptFile(Digest slot, Receipt receipt, Optional<Digest> member,
     }
 
     @Override
+    public Digest subject() {
+        return member.or(() -> dropped).orElse(slot);
+    }
+
+    @Override
     public void write(Path file) {
         FORMAT.write(file, this);
     }
