@@ -126,9 +126,7 @@ public final class AuditCommand extends Action {
                                 .map(status -> status.getValue() + " " + status.getKey())
                                 .collect(Collectors.joining(", ")));
         out.printf("Lots      %d of %d sold%n", totals.sold(), totals.lots());
-        out.printf(
-                "Money     %s in deposits = %s charged + %s refunded%n",
-                money.deposits(), money.charged(), money.refunded());
+        out.printf("Money     %s%n", money.describe());
         out.printf(
                 "Balances  %s%n",
                 money.balancesSigned()

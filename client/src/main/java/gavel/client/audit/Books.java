@@ -26,7 +26,14 @@ import java.util.stream.Collectors;
  * @param refunded the deposits less the charges. Under a credit limit there are no deposits, and so no refunds
  * @param balancesSigned whether the validators' signed balances after the settlement were there to compare
  */
-public record Books(String deposits, String charged, String refunded, boolean balancesSigned) {
+public record Books(Collateral collateral, String deposits, String charged, String refunded, boolean balancesSigned) {
+    /** What the audit has checked of the sums. */
+    public String describe() {
+        return collateral == Collateral.DEPOSIT
+                ? "%s in deposits = %s charged + %s refunded".formatted(deposits, charged, refunded)
+                : charged + " charged, within each account's funds. A credit limit takes no deposits";
+    }
+
     /** Adds rows up by account, with no use of the code that judged them. */
     static final class Keeper {
         private static final Set<Status> HOLDING =
@@ -100,6 +107,7 @@ public record Books(String deposits, String charged, String refunded, boolean ba
             BigDecimal deposits = sum(heldCents);
             BigDecimal charged = sum(chargedCents);
             return new Books(
+                    day.auction().listing().market().collateral(),
                     deposits.toPlainString(),
                     charged.toPlainString(),
                     (takesDeposits ? deposits.subtract(charged) : deposits).toPlainString(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.ClusterException;
 import gavel.client.audit.Complaint.Verdict;
 import gavel.client.audit.Finding.Kind;
+import gavel.protocol.market.Collateral;
 import gavel.protocol.Money;
 import gavel.protocol.file.ReceiptFile;
 import gavel.protocol.lane.CertifiedHeader;
@@ -48,7 +49,8 @@ class AuditTest extends OnExportedDays {
                         "suspended",
                         1L));
         assertThat(totals.sold()).isEqualTo(1);
-        assertThat(totals.money()).isEqualTo(new Books("3010.00", "2.02", "3007.98", true));
+        assertThat(totals.money()).isEqualTo(new Books(Collateral.DEPOSIT, "3010.00", "2.02", "3007.98", true));
+        assertThat(totals.money().describe()).isEqualTo("3010.00 in deposits = 2.02 charged + 3007.98 refunded");
     }
 
     @Test

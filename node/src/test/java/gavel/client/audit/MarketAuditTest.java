@@ -191,7 +191,9 @@ class MarketAuditTest {
                 Set.of(),
                 Progress.NONE);
         assertThat(second.verdict()).isEqualTo(Audit.Verdict.PASSED);
-        assertThat(second.totals().orElseThrow().money()).isEqualTo(new Books("0.00", "10.20", "0.00", true));
+        Books money = second.totals().orElseThrow().money();
+        assertThat(money).isEqualTo(new Books(Collateral.LIMIT, "0.00", "10.20", "0.00", true));
+        assertThat(money.describe()).startsWith("10.20 charged").doesNotContain("=");
     }
 
     @Test
