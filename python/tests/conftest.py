@@ -47,7 +47,7 @@ class Market:
 
     def list(self, name, close="+2h", collateral="limit", lots=LOTS, disclosure="public"):
         file = self.file("lots.csv", lots)
-        rules = f"--collateral {collateral} --disclosure {disclosure}"
+        rules = f"--collateral {collateral} --disclosure {disclosure} --allow past,resale"
         self.gavel(f"exchange list {file} --name {name} --close {close} {rules}")
         return name
 

@@ -20,7 +20,8 @@ const book = (...lines: string[]) => market.file("book.csv", ["lot,amount,quanti
 
 async function list(name: string, close: string) {
   const lots = market.file("lots.csv", LOTS);
-  await market.gavel("exchange", "list", lots, "--name", name, "--close", close, "--collateral", "limit");
+  const terms = ["--name", name, "--close", close, "--collateral", "limit", "--allow=past,resale"];
+  await market.gavel("exchange", "list", lots, ...terms);
   return (await market.client.auction(name)).id;
 }
 

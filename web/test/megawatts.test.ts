@@ -51,7 +51,7 @@ const table = (...command: string[]) => market.gavel(...command, "--auction", au
 
 async function hold(name: string, close: string, disclosure: string): Promise<Hex> {
   const { client } = market;
-  const terms = ["--name", name, "--close", close, "--ties", "equal", "--disclosure", disclosure];
+  const terms = ["--name", name, "--close", close, "--ties", "equal", "--disclosure", disclosure, "--allow=past,resale"];
   await market.gavel("exchange", "list", market.file("lots.csv", LOTS), ...terms);
   const { id } = await client.auction(name);
   for (const [account, lot, amountCents, megawatts] of BIDS) {
@@ -181,7 +181,8 @@ test("its board draws the curve, and names only winners", async () => {
 });
 
 test("a confidential auction cannot be listed again as a public one", async () => {
-  const list = (...options: string[]) => market.gavel("exchange", "list", "lots.csv", "--name", "storm", ...options);
+  const list = (...options: string[]) =>
+    market.gavel("exchange", "list", "lots.csv", "--name", "storm", "--allow=past,resale", ...options);
   await list("--close", "+1h", "--disclosure", "confidential");
   await market.gavel("exchange", "cancel", "storm", "--reason", "Storm");
   await assert.rejects(list("--close", "+2h"), /was listed as confidential/);

@@ -38,8 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MegawattBidsTest {
     private static final String LOTS = """
             lot,reserve,quantity,minutes,delivery_start
-            hour,1,100,60,2027-03-01T13:00+01:00
-            quarter,1,10,15,2027-03-01T14:00+01:00
+            hour,1,100,60,2099-03-01T13:00+01:00
+            quarter,1,10,15,2099-03-01T14:00+01:00
             whole,1,,,
             """;
 
@@ -67,7 +67,7 @@ class MegawattBidsTest {
         list("limit");
         gives(0, "bid place quarter 30 --quantity 7");
         String saved = gives(0, "bid list --csv").out();
-        assertThat(saved).contains(",2027-03-01T14:00+01:00,15,");
+        assertThat(saved).contains(",2099-03-01T14:00+01:00,15,");
 
         assertThat(gives(2, "bid set " + venue.file(saved.replace("+01:00,15,", "+01:00,240,")))
                         .err())
@@ -129,7 +129,7 @@ class MegawattBidsTest {
         venue.ok("exchange", "postpone", venue.file(LOTS), "--name", "day", "--close", close, "--reason", "Fog");
         useBareKey();
         gives(0, "bid again");
-        assertThat(winnings()).contains("hour,,,2027-03-01T13:00+01:00,60,1.00,61,61,61.00");
+        assertThat(winnings()).contains("hour,,,2099-03-01T13:00+01:00,60,1.00,61,61,61.00");
     }
 
     @Test

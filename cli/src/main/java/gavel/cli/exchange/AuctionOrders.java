@@ -79,6 +79,14 @@ final class AuctionOrders {
                         "Who reads a bid after the close: public (the default) for anyone, or confidential for its owner, the exchange and auditors.")
         private Optional<Disclosure> disclosure = Optional.empty();
 
+        @Option(
+                names = "--allow",
+                paramLabel = "SLIP",
+                split = ",",
+                description =
+                        "List a delivery that starts before the close (past), or that another auction has offered (resale).")
+        private Set<DeliverySlips.Kind> allowed = Set.of();
+
         /** The rules where the options say nothing. */
         abstract MarketRules usualRules(Client client, String name);
 
@@ -136,6 +144,9 @@ final class AuctionOrders {
                                 .formatted(Words.time(planned.closeNs()), Words.time(Times.toNs(now))));
             }
             Futures.await(Exchange.requireNoWiderDisclosure(reader(client), planned));
+            new DeliverySlips(reader(client), planned).objection(allowed).ifPresent(why -> {
+                throw refusal(client, why);
+            });
             makeWay(client, planned);
             // Until the cancellation, a withdrawal of lots could still be logged.
             List<Imports.Offered> lots = forSale(client.reader(), name, rows);

@@ -1,0 +1,104 @@
+package gavel.cli.exchange;
+
+import gavel.client.Futures;
+import gavel.client.Reader;
+import gavel.client.Times;
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Stage;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Finds the signs that a file of lots was made for another day. Only lots with a delivery's start can show them. */
+final class DeliverySlips {
+    enum Kind {
+        PAST,
+        RESALE
+    }
+
+    /** Enough for last month's file, and it bounds the listings that are read. */
+    private static final Duration LOOK_BACK = Duration.ofDays(62);
+
+    /**
+     * What a lot sells. Deliveries that only overlap differ, since a day's hours are always part of a month's and a year's.
+     *
+     * @param place the border, or else the EIC or the lot's name
+     */
+    private record Sale(String place, Instant start, int minutes) {
+        static Optional<Sale> of(Listing.Lot lot) {
+            return lot.product()
+                    .flatMap(product -> product.deliveryStart()
+                            .map(start -> new Sale(
+                                    product.border().or(product::eic).orElse(lot.name()),
+                                    OffsetDateTime.parse(start).toInstant(),
+                                    product.minutes())));
+        }
+    }
+
+    private final Reader reader;
+    private final Listing listing;
+
+    /** Each with the name of its first lot. */
+    private final Map<Sale, String> sales = new LinkedHashMap<>();
+
+    DeliverySlips(Reader reader, Listing listing) {
+        this.reader = reader;
+        this.listing = listing;
+        listing.lots().forEach(lot -> Sale.of(lot).ifPresent(sale -> sales.putIfAbsent(sale, lot.name())));
+    }
+
+    Optional<String> objection(Set<Kind> allowed) {
+        return past().filter(_ -> !allowed.contains(Kind.PAST))
+                .or(() -> allowed.contains(Kind.RESALE) || sales.isEmpty() ? Optional.empty() : resale())
+                .map(why -> "nothing was changed: " + why);
+    }
+
+    private Optional<String> past() {
+        Instant close = Times.instant(listing.closeNs());
+        return sales.entrySet().stream()
+                .filter(sale -> sale.getKey().start().isBefore(close))
+                .findFirst()
+                .map(sale -> "the delivery of lot %s starts before the close. If you mean that, add --allow past"
+                        .formatted(sale.getValue()));
+    }
+
+    private Optional<String> resale() {
+        List<AuctionInfo> recent = Futures.await(reader.auctions()).reversed().stream()
+                .filter(auction -> auction.closeNs() > listing.closeNs() - LOOK_BACK.toNanos())
+                .toList();
+        // A repeat or a postponement offers nothing anew.
+        Set<Sale> accepted = recent.stream()
+                .filter(auction -> auction.name().equals(listing.name()))
+                .findFirst()
+                .filter(latest -> latest.stage() != Stage.SETTLED)
+                .map(latest -> Set.copyOf(offeredIn(latest)))
+                .orElse(Set.of());
+        if (accepted.containsAll(sales.keySet())) {
+            return Optional.empty();
+        }
+        return recent.stream()
+                .filter(auction -> auction.stage() != Stage.CANCELLED)
+                .flatMap(auction -> offeredIn(auction).stream()
+                        .filter(sale -> sales.containsKey(sale) && !accepted.contains(sale))
+                        .map(sale ->
+                                "the auction %s has offered the delivery of lot %s already. To sell more of it, add --allow resale"
+                                        .formatted(auction.name(), sales.get(sale))))
+                .findFirst();
+    }
+
+    private List<Sale> offeredIn(AuctionInfo auction) {
+        List<Listing.Lot> lots = Futures.await(reader.listing(auction.id())).lots();
+        return IntStream.range(0, lots.size())
+                .filter(lot -> !auction.isWithdrawn(lot))
+                .mapToObj(lots::get)
+                .flatMap(lot -> Sale.of(lot).stream())
+                .toList();
+    }
+}
