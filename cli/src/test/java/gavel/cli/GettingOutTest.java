@@ -38,7 +38,7 @@ class GettingOutTest {
     }
 
     @Test
-    void aChangeThatHasLapsedHoldsNoFunds() throws Exception {
+    void aChangeToAWithdrawnBidHoldsNoFunds() throws Exception {
         Player player = new Player(venue, "lapsed", 500, close);
         String side = player.listSide();
         give(0, player, player.home, "bid place north 100");
@@ -98,7 +98,7 @@ class GettingOutTest {
         listUnderALimit(player);
         give(0, player, player.home, "bid place north 100");
         cancel(player);
-        give(3, player, player.home, "bid replace north 800");
+        give(1, player, player.home, "bid replace north 800");
         listUnderALimit(player);
         Path other = player.bareKey(player.home);
         give(0, player, other, "bid again");

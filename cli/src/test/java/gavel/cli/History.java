@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
 import gavel.cli.Weather.Fault;
-import gavel.client.trader.Restart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,8 +163,6 @@ record History(String title, List<String> steps) {
         private void look(Path folder, String what) {
             if (what.equals("resends")) {
                 player.resend(folder);
-            } else if (what.equals("restarts")) {
-                Restart.of(folder, player.auction().id());
             } else {
                 assertThat(Player.listed(player.run(folder, "bid list --json"), "state", "acknowledged"))
                         .as(player::story)

@@ -46,6 +46,10 @@ final class Intent {
     void give(String amount) {
         everSaid.add(amount);
         mayStand.add(amount);
+        // Its folder's 'bid again' then leaves the line alone, though this may never arrive.
+        if (waits) {
+            mayStand.add(NOTHING);
+        }
         mayBeWithdrawn |= amount.equals(NOTHING);
         if (sole && amount.equals(NOTHING)) {
             reference = "";
@@ -54,9 +58,9 @@ final class Intent {
 
     void confirm(String amount) {
         mayStand.clear();
+        waits = false;
         give(amount);
         mayBeWithdrawn = false;
-        waits = false;
     }
 
     /** A file's row is acknowledged. It may be a repeat, and that overrides nothing which is on its way. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.Market.Ran;
 import gavel.cli.Weather.Fault;
-import gavel.client.Moment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,11 +22,10 @@ import java.util.stream.Stream;
  * outages, thefts and postponements. Each answer, and the result, must agree with the {@link Intent} of each bid.
  */
 final class Life {
-    private static final List<Set<Fault>> FAULTS =
-            List.of(Set.of(Fault.HELD), Set.of(Fault.UNREAD), Set.of(Fault.UNREAD, Fault.HELD), Set.of(Fault.OUTAGE));
+    private static final List<Set<Fault>> FAULTS = List.of(
+            Set.of(Fault.HELD), Set.of(Fault.NO_READ_BACK), Set.of(Fault.UNLISTED, Fault.HELD), Set.of(Fault.OUTAGE));
 
-    /** Why 'bid again' may exit with 1: a bid is void, or may be the same as another. */
-    private static final Pattern LEFT_TO_THE_TRADER = Pattern.compile("place it anew|--further");
+    private static final Set<String> COMPETING_OR_ENDED = Set.of("acknowledged", "replaced", "withdrawn");
 
     private final Intent main = new Intent("north", "");
     private final Intent aside = new Intent("west", "");
@@ -39,7 +36,6 @@ final class Life {
     private final List<Intent> bids =
             Stream.concat(Stream.of(main, aside), pair.stream()).toList();
 
-    private final Moment began = Moment.now();
     private final Venue venue;
     private final Player player;
     private final Random random;
@@ -113,12 +109,16 @@ final class Life {
         boolean withdraws = !places && random.nextInt(3) == 0;
         String meant = withdraws ? NOTHING : nextAmount();
         String name = bid.sole && random.nextBoolean() ? bid.lot : bid.name();
-        String command = withdraws
-                ? "withdraw " + name
-                : places ? placing(bid, meant) + " --allow unread" : "replace " + name + " " + meant;
+        String command =
+                withdraws ? "withdraw " + name : places ? placing(bid, meant) : "replace " + name + " " + meant;
         boolean clearSky = faults.isEmpty() && isOpen(bid);
         Ran ran = run(folder, faults, command, bid);
-        if (ran.exit() == Exit.OK.code()) {
+        boolean foundNone =
+                withdraws && ran.exit() == Exit.FAILED.code() && ran.out().contains("No bid of yours");
+        if (!isOpen(bid)) {
+            expect(ran.exit() != Exit.OK.code() && !mayHaveStored(ran), "A cancelled listing refuses everything");
+        } else if (ran.exit() == Exit.OK.code() || foundNone) {
+            expect(!foundNone || clear, "It had a bid");
             bid.confirm(meant);
             if (places) {
                 bid.placed = meant;
@@ -133,7 +133,9 @@ final class Life {
             }
             bid.reference = places ? "" : bid.reference;
         } else if (clearSky && bid.mayStand().size() == 1) {
-            expect(places ? !clear : clear, "Only a bid beside another, or a change to none, may be refused");
+            expect(
+                    places ? !clear && !bid.waits : clear || (bid.waits && !withdraws),
+                    "Only a bid beside one that stands, or a change to none, may be refused");
         }
         checkList(pick(machines), bid);
     }
@@ -146,13 +148,12 @@ final class Life {
         }
     }
 
-    /** It places what has never been placed, and brings nothing back, even without a read. */
+    /** It places what has never been placed, and brings nothing back. */
     private void sendFile(Path folder, Set<Fault> faults) {
         Path file = venue.file(pair.stream()
                 .map(bid -> String.join(",", bid.lot, bid.placed, bid.reference))
                 .collect(Collectors.joining("\n", "lot,amount,reference\n", "\n")));
-        boolean unread = faults.contains(Fault.UNREAD) || faults.contains(Fault.OUTAGE);
-        Ran ran = run(folder, faults, "send " + file + (unread ? " --allow unread" : ""), pair.getFirst());
+        Ran ran = run(folder, faults, "send " + file, pair.getFirst());
         for (Intent bid : pair) {
             if (!bid.wasPlaced && mayHaveStored(ran)) {
                 bid.give(bid.placed);
@@ -167,7 +168,11 @@ final class Life {
 
     private void checkList(Path folder, Intent bid) {
         Ran ran = run(folder, Set.of(), "list --json", bid);
-        assertThat(ran.exit()).as(player::story).isZero();
+        List<String> states = Venue.json(ran.out()).findValuesAsText("state");
+        Exit due = states.contains("unconfirmed")
+                ? Exit.UNAVAILABLE
+                : COMPETING_OR_ENDED.containsAll(states) ? Exit.OK : Exit.FAILED;
+        assertThat(ran.exit()).as(player::story).isEqualTo(due.code());
         List<String> standing = Player.listed(ran, "state", "acknowledged");
         boolean inDoubt = !bid.among(Player.listed(ran, "state", "unconfirmed")).isEmpty();
         if (!bid.among(standing).isEmpty() || !(inDoubt || bid.waits)) {
@@ -206,19 +211,8 @@ final class Life {
     private void again(Path folder) {
         if (!cancelled) {
             Ran ran = player.run(folder, "bid again");
-            expect(
-                    ran.exit() == Exit.OK.code()
-                            || LEFT_TO_THE_TRADER.matcher(ran.err()).find()
-                            // No machine restarts in a life, so only a step of the real clock leaves a word without a
-                            // date.
-                            || (ran.err().contains("give that one again") && !began.runsTo(Moment.now())),
-                    "Nothing was wrong");
-            for (Intent bid : bids) {
-                bid.waits = false;
-                if (ran.err().lines().anyMatch(line -> line.contains(" on " + bid.lot) && line.contains("--further"))) {
-                    bid.give(NOTHING);
-                }
-            }
+            expect(ran.exit() == Exit.OK.code() || ran.err().contains("place it anew"), "No bid was void");
+            bids.forEach(bid -> bid.waits = false);
         }
     }
 
@@ -272,8 +266,7 @@ final class Life {
     }
 
     private static boolean mayHaveStored(Ran ran) {
-        return ran.exit() != Exit.BAD_INPUT.code()
-                && !ran.err().matches("(?s).*(nothing was sent|was cancelled:|Left out:).*");
+        return ran.exit() != Exit.BAD_INPUT.code() && !ran.err().matches("(?s).*(nothing was sent|was cancelled:).*");
     }
 
     private void expect(boolean fact, String otherwise) {

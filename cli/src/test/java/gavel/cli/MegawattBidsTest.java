@@ -111,17 +111,16 @@ class MegawattBidsTest {
     @Test
     void aCurveIsCarriedOverAndAnotherQuantityIsAnotherBid() {
         list("deposit");
-        assertThat(gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base --json")
-                        .out())
-                .contains("\"line\": \"1\"");
+        gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base");
         String step = "lot,amount,quantity,deposit,reference\nhour,5,20,500,";
         assertThat(gives(2, "bid send " + venue.file(step)).err()).contains("gavel bid set", "--further");
         gives(0, "bid send " + venue.file(step + "\nhour,5,10,500,base"));
-        assertThat(gives(2, "bid place hour 5 --quantity 30 --deposit 500").err())
-                .contains("both could win", "--further");
-        gives(0, "bid place hour 5 --quantity 30 --deposit 500 --further");
-        assertThat(gives(0, "bid place hour 5 --quantity 30 --deposit 500").err())
-                .contains("not placed twice");
+        String third = "bid place hour 5 --quantity 30 --deposit 500";
+        assertThat(gives(2, third).err()).contains("20 MW at 5.00", "--line");
+        assertThat(gives(2, third + " --further").err()).contains("--line");
+        assertThat(gives(2, third + " --reference top").err()).contains("both could win", "--further");
+        gives(0, third + " --reference top --further");
+        assertThat(gives(0, third + " --reference top").err()).contains("not placed twice");
         assertThat(gives(2, "bid replace base 6").err()).contains("needs a quantity");
         assertThat(gives(0, "bid replace base 5 --quantity 11").out()).contains("11 MW at 5.00 on hour");
 
@@ -182,10 +181,12 @@ class MegawattBidsTest {
     @Test
     void aRepricedBookKeepsItsReferencesLinesAndItsTableCanBeSetAgain() {
         list("limit");
-        gives(0, "bid set " + venue.file("lot,amount,quantity,reference\nhour,5,1,a\nhour,6,1,b"));
+        String line = "(?s).*,b,[^\n]*,(\\w{32})\\s.*";
+        String first = gives(0, "bid set --csv " + venue.file("lot,amount,quantity,reference\nhour,5,1,a\nhour,6,1,b"))
+                .out();
         String table = gives(0, "bid set --csv " + venue.file("lot,amount,quantity,reference\nhour,7,1,b\nhour,8,1,a"))
                 .out();
-        assertThat(table).containsPattern("(?m),b,.*,2$");
+        assertThat(table.replaceAll(line, "$1")).hasSize(32).isEqualTo(first.replaceAll(line, "$1"));
         assertThat(gives(0, "bid set " + venue.file(table)).out()).contains("2 unchanged");
     }
 
@@ -222,7 +223,7 @@ class MegawattBidsTest {
             assertThat(files).anyMatch(file -> file.endsWith("shortcut"));
         }
         assertThat(gives(2, "bid place quarter 6 --quantity 1 --reference gone").err())
-                .contains("given before");
+                .contains("withdrawn");
         assertThat(gives(2, "bid replace gone 7 --quantity 1").err()).contains("was withdrawn");
         assertThat(gives(0, "bid list --csv").out()).contains("gone,withdrawn", first);
         assertThat(winnings()).contains("quarter").doesNotContain("hour");
@@ -239,9 +240,8 @@ class MegawattBidsTest {
                         + venue.file(rows + "quarter,6,1,gone,1\nquarter,7,1,,2\n" + "hour,0.01,1,,\n".repeat(1_000)));
         gives(0, "bid set " + venue.file(rows + "hour,5,1,,"));
 
-        assertThat(Stream.of("6,1,gone,", "6,1,gone,1", "6,1,,1", "7,1,,", "7,1,,2"))
-                .allMatch(this::readsEarlierBooksFor);
-        assertThat(Stream.of("6,1,other,", "6,1,other,1", "6,1,,", "7,1,,3", "8,1,,"))
+        assertThat(Stream.of("6,1,gone,1", "7,1,,2")).allMatch(this::readsEarlierBooksFor);
+        assertThat(Stream.of("6,1,gone,", "6,1,other,", "6,1,other,1", "6,1,,", "7,1,,", "7,1,,3", "8,1,,"))
                 .noneMatch(this::readsEarlierBooksFor);
     }
 

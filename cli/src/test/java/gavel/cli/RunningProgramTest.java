@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.client.trader.AccountFolder;
@@ -107,7 +108,7 @@ class RunningProgramTest {
     void itCallsNoBidAcknowledgedAfterACancellation() {
         place("north", 200, 500);
         venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Storm");
-        assertThat(replace("north", 200).rows()).noneMatch(row -> row.verdict() == Verdict.DONE);
+        assertThatThrownBy(() -> replace("north", 200)).hasMessageContaining("cancelled: Storm");
         assertThat(bids.refresh(Progress.NONE)).noneMatch(bid -> bid.state() == OwnBid.State.ACKNOWLEDGED);
         assertThatThrownBy(() -> place("south", 200, 500)).hasMessageContaining("cancelled: Storm");
     }
@@ -119,9 +120,8 @@ class RunningProgramTest {
         elsewhere("bid place north 200");
         elsewhere("bid place south 150");
         assertThatThrownBy(() -> bids.send(request, Consent.to(preview), Progress.NONE))
-                .isInstanceOfSatisfying(
-                        NothingSent.class,
-                        e -> assertThat(e.slips()).extracting(Slip::kind).containsExactly(Slip.Kind.FURTHER));
+                .isInstanceOf(NothingSent.class)
+                .hasMessageContaining("150.00");
         assertThat(place("north", 200, 500).repeats()).isOne();
         assertThat(player.charged()).containsExactly("north 200", "south 150");
     }
@@ -131,81 +131,80 @@ class RunningProgramTest {
         bids.refresh(Progress.NONE);
         elsewhere("bid place south 190");
         List<Wish> book = List.of(wish("north", 50, 500));
-        var _ = player.during(Set.of(Fault.UNREAD), () -> bids.set(book, Consent.NONE, Progress.NONE));
+        var _ = player.during(Set.of(Fault.UNLISTED), () -> bids.set(book, Consent.NONE, Progress.NONE));
         chargedOnly("north 50");
     }
 
     @Test
-    void aBidThatItStoresInAnOutageDoublesNone() {
+    void aBidFromAnOutageDoublesNone() {
         assertThat(bids.refresh(Progress.NONE)).isEmpty();
         elsewhere("bid place north 200");
-        Outcome stored = player.during(Set.of(Fault.OUTAGE), () -> place("north", 200, 500));
-        assertThat(stored.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
-        bids.resend(Progress.NONE);
-        assertThat(bids.hasUnfinished()).isFalse();
-        assertThat(player.charged()).containsExactly("north 200");
+        assertSendsNothing(Fault.OUTAGE, () -> place("north", 200, 500));
+        assertThat(place("north", 200, 500).repeats()).isOne();
+        chargedOnly("north 200");
     }
 
     @Test
-    void aBidThatItStoresInAnOutageUndoesNoChangeThatItNeverSaw() {
+    void aBidFromAnOutageUndoesNoChangeThatItNeverSaw() {
         bids.refresh(Progress.NONE);
         elsewhere("bid place north 190");
         elsewhere("bid replace north 50");
-        player.during(Set.of(Fault.OUTAGE), () -> place("north", 190, 500));
-        bids.resend(Progress.NONE);
+        assertSendsNothing(Fault.OUTAGE, () -> place("north", 190, 500));
+        assertThatThrownBy(() -> place("north", 190, 500)).isInstanceOf(NothingSent.class);
         chargedOnly("north 50");
     }
 
     @Test
-    void itsChangeInAnOutageOverridesAnEarlierOneThatItNeverSaw() {
+    void itsChangeFromAnOutageOverridesAnEarlierOneOnceItIsGivenAgain() {
         place("north", 100, 500);
         elsewhere("bid replace north 190");
-        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
-        bids.resend(Progress.NONE);
-        assertThat(player.charged()).containsExactly("north 50");
+        assertSendsNothing(Fault.OUTAGE, () -> replace("north", 50));
+        assertThat(replace("north", 50).conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);
+        chargedOnly("north 50");
     }
 
     @Test
-    void itsReplacementInAnOutageRevivesNoWithdrawnBid() {
+    void itsReplacementFromAnOutageRevivesNoWithdrawnBid() {
         place("north", 100, 500);
         elsewhere("bid withdraw north");
-        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 50));
-        bids.resend(Progress.NONE);
+        assertSendsNothing(Fault.OUTAGE, () -> replace("north", 50));
+        assertThatThrownBy(() -> replace("north", 50)).isInstanceOf(NothingSent.class);
         chargedOnly();
     }
 
     @Test
-    void itsChangeInAnOutageHitsNoNewBidOfAnotherMachine() {
+    void itsChangeFromAnOutageHitsNoNewBidOfAnotherMachine() {
         place("north", 100, 500);
         elsewhere("bid withdraw north");
         elsewhere("bid place north 70 --reference new");
-        player.during(Set.of(Fault.OUTAGE), () -> replace("north", 190));
-        bids.resend(Progress.NONE);
+        assertSendsNothing(Fault.OUTAGE, () -> replace("north", 190));
         chargedOnly("north 70");
     }
 
     @Test
-    void aBidThatItStoresInAnOutageIsConfirmedByAResend() {
-        bids.refresh(Progress.NONE);
-        player.during(Set.of(Fault.OUTAGE), () -> place("north", 200, 500));
-        bids.resend(Progress.NONE);
-        assertThat(bids.stored()).extracting(OwnBid::describe).containsExactly("acknowledged");
-        assertThat(bids.hasUnfinished()).isFalse();
+    void aBidThatWasSealedBeforeAnOutageIsConfirmedByAResend() {
+        Outcome held = player.during(Set.of(Fault.HELD), () -> place("north", 200, 500));
+        assertThat(held.conclusion()).isEqualTo(Outcome.Conclusion.UNCONFIRMED);
+        Bids restarted = bidsGiven(Moment::now);
+        restarted.resend(Progress.NONE);
+        assertThat(restarted.stored()).extracting(OwnBid::describe).containsExactly("acknowledged");
+        assertThat(restarted.hasUnfinished()).isFalse();
     }
 
     @Test
-    void itsLowerPriceOverridesAnUnseenOneThoughNoReadSucceedsBeforeTheClose() {
+    void itsBookLowersAnUnseenPriceThoughNoReadSucceedsBeforeTheClose() {
         place("north", 100, 500);
         player.run(other, Set.of(Fault.HELD), List.of("bid", "replace", "north", "190"));
-        venue.advanceTo(player.close().minusSeconds(8));
         bids.refresh(Progress.NONE);
         assertThat(player.deliver(1)).isOne();
-        Outcome outcome = player.during(Set.of(Fault.UNREAD), () -> {
-            Outcome unread = replace("north", 50);
+        assertSendsNothing(Fault.UNLISTED, () -> replace("north", 50));
+        venue.advanceTo(player.close().minusSeconds(8));
+        Outcome outcome = player.during(Set.of(Fault.UNLISTED), () -> {
+            Outcome unread = bids.set(List.of(wish("north", 50, 500)), Consent.NONE, Progress.NONE);
             Futures.await(venue.client().reader().end(unread.auction().id()));
             return unread;
         });
-        assertThat(outcome.rows()).extracting(Outcome.Row::verdict).containsExactly(Verdict.UNCONFIRMED);
+        assertThat(outcome.conclusion()).isEqualTo(Outcome.Conclusion.UNCONFIRMED);
         chargedOnly("north 50");
     }
 
@@ -223,10 +222,8 @@ class RunningProgramTest {
         place("north", 100, 500);
         Bids heldUp = bidsGiven(byAClockAhead(Duration.ZERO));
         assertThat(player.run(player.home, "bid replace north 90").exit()).isZero();
-        assertThat(heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE)
-                        .rows())
-                .extracting(Outcome.Row::verdict)
-                .containsExactly(Verdict.OVERRIDDEN);
+        assertThatThrownBy(() -> heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE))
+                .isInstanceOf(NothingSent.class);
         assertThat(player.charged()).containsExactly("north 90");
     }
 
@@ -237,10 +234,8 @@ class RunningProgramTest {
         Thread.sleep(CLEARLY_LATER);
         elsewhere("bid withdraw north");
         elsewhere("bid place north 90");
-        assertThat(heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE)
-                        .rows())
-                .extracting(Outcome.Row::verdict)
-                .containsExactly(Verdict.OVERRIDDEN);
+        assertThatThrownBy(() -> heldUp.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE))
+                .isInstanceOf(NothingSent.class);
         assertThat(player.charged()).containsExactly("north 90");
     }
 
@@ -257,13 +252,12 @@ class RunningProgramTest {
     }
 
     @Test
-    void aChangeFromAnOutageDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
+    void aChangeThatIsOnItsWayDoesNotPassForALaterOneWhenTheClockIsSetBack() throws InterruptedException {
         place("north", 100, 500);
         Supplier<Moment> byFastClock = byAClockAhead(CLEARLY_LATER);
         Bids first = bidsGiven(byFastClock);
         player.during(
-                Set.of(Fault.OUTAGE),
-                () -> first.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE));
+                Set.of(Fault.HELD), () -> first.replace(List.of(repricing("north", 190)), Consent.NONE, Progress.NONE));
         Moment setBack = new Moment(byFastClock.get().wallNs() - 1_000_000, System.nanoTime());
         Bids heldUp = bidsGiven(() -> setBack);
         Thread.sleep(CLEARLY_LATER);
@@ -293,7 +287,7 @@ class RunningProgramTest {
     @Test
     void threadsNeitherOverspendNorLeaveTwoAmountsStanding() {
         List<Boolean> placed = together(30, i -> {
-            Wish wish = Wish.of("north", euros(20), Optional.empty(), "r" + i);
+            Wish wish = Wish.of("north", euros(20), Optional.empty(), "r" + i).onLine(String.valueOf(i + 1));
             try {
                 return bids.place(List.of(wish), Consent.of(Slip.Kind.FURTHER), Progress.NONE)
                                 .repeats()
@@ -321,6 +315,16 @@ class RunningProgramTest {
         String twins = venue.file("lot,amount\nnorth,20\nnorth,20\nnorth,30\n").toString();
         together(3, _ -> venue.ok("bid", "send", twins, "--account", player.home));
         assertThat(player.charged()).containsExactlyInAnyOrder("north 30", "north 20 lost", "north 20 lost");
+    }
+
+    /** Nor does a resend then find anything to send. */
+    private void assertSendsNothing(Fault fault, Supplier<Outcome> request) {
+        assertThatThrownBy(() -> player.during(Set.of(fault), request))
+                .isInstanceOfSatisfying(
+                        ClusterException.class, e -> assertThat(e.isRefusal()).isFalse())
+                .hasMessageStartingWith("nothing was sent");
+        assertThat(bids.hasUnfinished()).isFalse();
+        player.resend(player.home);
     }
 
     private Bids bidsGiven(Supplier<Moment> given) {

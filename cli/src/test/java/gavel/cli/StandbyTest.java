@@ -98,7 +98,7 @@ class StandbyTest {
         Path standby = wind.bareKey(wind.home);
         for (Path machine : List.of(standby, wind.home)) {
             assertThat(wind.run(machine, "bid again").exit()).as(wind::story).isZero();
-            assertThat(wind.run(machine, "bid place south 80").err()).contains("given before");
+            assertThat(wind.run(machine, "bid place south 80").err()).contains("nothing was sent", "withdrawn");
         }
         assertThat(Player.listed(wind.run(standby, "bid list --json"), "state", "acknowledged"))
                 .containsExactly("north 50");
@@ -242,14 +242,19 @@ class StandbyTest {
     }
 
     @Test
-    void aReferenceThatIsTheNameOfAnEmptyLotStillFindsItsBid() throws IOException {
+    void aReferenceThatIsTheNameOfAnEmptyLotFindsItsBidOnlyWithItsOwnLot() throws IOException {
         Player hail = new Player(venue, "hail", 10_000_000, player.close());
         hail.run(
                 hail.home,
                 "bid send " + venue.file("lot,amount,reference\nsouth,60,north\n" + "east,70,\n".repeat(4_500)));
         venue.advanceTo(venue.weather.now().plusSeconds(60));
 
-        var withdrawal = hail.run(hail.bareKey(hail.home), "bid withdraw north");
+        Path standby = hail.bareKey(hail.home);
+        assertThat(hail.run(standby, "bid withdraw north").exit())
+                .as(hail::story)
+                .isIn(1, 2);
+
+        var withdrawal = hail.run(standby, "bid withdraw south --reference north");
         assertThat(withdrawal.exit()).as(hail::story).isZero();
         assertThat(withdrawal.out()).contains("60.00 on south");
     }

@@ -16,6 +16,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,8 +48,11 @@ class UnmeantBidsTest {
         String slot =
                 Venue.json(give(home, "bid list --json").out()).at("/0/slot").asText();
         give(home, "bid set " + curve("DE,90,5,", "DE,31,70,"));
-        give(home, "bid withdraw " + slot);
-        assertThat(megawattsWon()).isIn(5L, 75L);
+        Ran bySlot = give(home, "bid withdraw " + slot);
+        assertThat(bySlot.exit()).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(bySlot.err()).contains("slot", "--line");
+        give(home, "bid withdraw DE --line 2");
+        assertThat(megawattsWon()).isEqualTo(5);
     }
 
     @Test
@@ -60,14 +66,17 @@ class UnmeantBidsTest {
     @Test
     void aDelayedBookDoesNotDoubleAStepThatWasRepricedAfterIt() throws IOException {
         Path other = Market.copy(home);
-        var _ = bids(other).refresh(Progress.NONE);
         give(home, "bid send " + curve("DE,20,70,base", "DE,30,50,peak"));
-        // The validators' clocks go a minute ahead of the book's, which are carried on from its folder's last read.
-        venue.advanceTo(venue.weather.now().plusSeconds(60));
-        give(home, "bid replace peak 25 --quantity 50");
-        Path book = curve("DE,21,70,base", "DE,31,50,peak");
-        venue.weather.with(Weather.Fault.LATE_READ, () -> give(other, "bid set --allow unread " + book));
-        assertThat(megawattsWon()).isEqualTo(120);
+        Queue<Weather.Held> held = new ConcurrentLinkedQueue<>();
+        Path book = curve("DE,31,50,peak", "DE,21,70,base");
+        venue.weather.with(
+                Set.of(Weather.Fault.HELD, Weather.Fault.COMMIT), held::addAll, () -> give(other, "bid set " + book));
+        give(home, "bid replace peak 25 --quantity 40");
+        var commit = venue.client()
+                .bidding(day().id(), day().closeNs(), 0)
+                .send(held.element().entry());
+        assertThat(Futures.await(commit.getFirst()).rank()).isPresent();
+        assertThat(megawattsWon()).isEqualTo(110);
     }
 
     @Test

@@ -69,7 +69,7 @@ class WarmStandbyTest {
             venue.ok("bid", "list", "--account", standby);
             venue.ok("bid", "set", venue.file(LARGE_BOOK), "--account", player.home);
             venue.ok("bid", "set", venue.file(SMALL_BOOK + "south,60,"), "--account", player.home);
-            player.run(standby, Set.of(Fault.LATE_READ), List.of("bid", "withdraw", "peak"));
+            player.run(standby, Set.of(Fault.LATE_READ), List.of("bid", "withdraw", "north"));
 
             Path third = player.bareKey(player.home);
             venue.ok("bid", "withdraw", "south", "--account", third);

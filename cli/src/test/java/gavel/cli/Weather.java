@@ -46,10 +46,14 @@ final class Weather implements SocketWatcher {
         COMMIT,
         /** Validators neither list the account's entries nor tell the time. */
         UNREAD,
+        /** They tell the time, and do not list the account's entries. */
+        UNLISTED,
         /** The same until an entry reaches them. Then two of the four do. */
         HALF_READ,
         /** The same, but then all do. */
         LATE_READ,
+        /** They list them only until an entry reaches them. */
+        NO_READ_BACK,
         /** They are too busy to list the account's entries until the command has found that it cannot do without. */
         BUSY,
         /** A read of the account's entries is lost on its way, so its sender waits. */
@@ -153,11 +157,13 @@ final class Weather implements SocketWatcher {
         if (faults.contains(Fault.STALE)) {
             request.markWithoutQuorum();
         }
-        boolean unread = faults.contains(Fault.UNREAD)
+        boolean unlisted = faults.contains(Fault.UNLISTED)
                 || (faults.contains(Fault.LATE_READ) && !hasEntry)
+                || (faults.contains(Fault.NO_READ_BACK) && hasEntry)
                 || (faults.contains(Fault.HALF_READ) && !(hasEntry && validator <= 2));
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
-                || (unread && address.matches(".*/(account-entries|status).*"))
+                || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
+                || (unlisted && read.matches())
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
         if (fails) {
             fail(request);

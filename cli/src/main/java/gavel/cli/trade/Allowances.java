@@ -24,7 +24,10 @@ final class Allowances {
     @Option(names = "--force", description = "Short for --allow range,deposit.")
     private boolean force;
 
-    @Option(names = "--further", description = "Allow a new bid on a lot where you already have one. Both will stand.")
+    @Option(
+            names = "--further",
+            description = "Allow a new bid beside another on its lot. It needs a line of its own, "
+                    + "or a reference on a lot that is sold by the megawatt.")
     private boolean further;
 
     Consent consent() {

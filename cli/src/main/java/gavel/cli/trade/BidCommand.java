@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
             BidCommand.Receipt.class
         })
 public final class BidCommand {
-    static final String WHICH = "The bid's reference, its lot, or the first 6 or more digits of its slot.";
+    static final String WHICH = "The bid's lot or its reference.";
     static final String COLUMNS = "Columns lot and amount, and optionally quantity, deposit, reference and line.";
 
     @Command(
@@ -89,7 +89,10 @@ public final class BidCommand {
 
     @Command(
             name = "list",
-            description = "List the account's bids, from whichever machine, and after the close what became of each.",
+            description = {
+                "List the account's bids, from whichever machine, and after the close what became of each.",
+                "It exits with 3 while a bid or change is unconfirmed, and with 1 if a bid that you have not withdrawn does not compete."
+            },
             footer = "  gavel bid list --account hydro")
     static final class Own extends TraderAction {
         @Mixin
@@ -154,7 +157,9 @@ public final class BidCommand {
                     + "unless it was lost and the bid's public row serves in its place.",
             footer = "  gavel bid receipt north-1 --out receipt.json --account hydro")
     static final class Receipt extends TraderAction {
-        @Parameters(paramLabel = "BID", description = WHICH)
+        @Parameters(
+                paramLabel = "BID",
+                description = "The bid's lot, its reference, or the first 6 or more digits of its slot.")
         private String bid;
 
         @Option(names = "--out", paramLabel = "FILE", required = true, description = "The file to write.")

@@ -88,7 +88,7 @@ record BidRow(
                 .column("state", bid -> table.isText() ? inWords(bid) : bid.describe())
                 .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
                 .column("slot", bid -> table.slot(bid.slot()))
-                .column("line", bid -> table.isText() ? shortLine(bid.line()) : bid.line());
+                .column("line", bid -> table.isText() ? shortLine(bid) : bid.line());
     }
 
     /** For people, to whom a bid that counts and has a change in doubt must not look like one that never arrived. */
@@ -135,9 +135,9 @@ record BidRow(
                 + amount.map(Money::toString).orElse("a bid") + " on " + lot;
     }
 
-    /** A line that the library chose is 32 digits, which would crowd a terminal. The slot names such a bid. */
-    private static String shortLine(String line) {
-        return Line.parse(line).number().isPresent() ? line : "other";
+    /** A line that follows from a reference is 32 digits, which crowd a terminal. They are needed only without its text. */
+    private static String shortLine(OwnBid bid) {
+        return Line.parse(bid.line()).number().isPresent() || bid.reference().isEmpty() ? bid.line() : "other";
     }
 
     private static Optional<OwnBid.Change> pending(OwnBid bid) {

@@ -8,7 +8,6 @@ import gavel.client.Client;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
-import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Plan;
 import gavel.client.trader.Repricing;
@@ -18,6 +17,7 @@ import gavel.protocol.Money;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,14 +29,17 @@ abstract class Changing extends Sending {
     @Parameters(index = "0", arity = "0..1", paramLabel = "BID", description = BidCommand.WHICH)
     private @Nullable String named;
 
-    @Option(names = "--line", paramLabel = "NUMBER", description = "The bid's line, with its lot as BID.")
+    @Option(names = "--line", paramLabel = "LINE", description = "The bid's line, with its lot as BID.")
     private @Nullable String line;
+
+    @Option(names = "--reference", paramLabel = "TEXT", description = "The bid's reference, with its lot as BID.")
+    private @Nullable String reference;
 
     @Option(
             names = "--file",
             paramLabel = "FILE",
-            description = "In place of BID: a CSV or xlsx file that names each bid by lot, and by reference, line or "
-                    + "slot where a lot has several. If any row has a mistake, none is sent.")
+            description = "In place of BID: a CSV or xlsx file that names each bid by lot, and by reference or "
+                    + "line where a lot has several. If any row has a mistake, none is sent.")
     private @Nullable Path file;
 
     @Mixin
@@ -51,16 +54,30 @@ abstract class Changing extends Sending {
     @Override
     final Request request(Trader trader) {
         if (named != null && file == null) {
-            return one(line == null ? BidName.of(named) : BidName.onLine(named, line));
+            return one(name(named));
         }
         if (named != null || file == null) {
             throw new Failure(Exit.BAD_INPUT, "give either a BID or --file");
         }
-        if (line != null) {
-            throw new Failure(Exit.BAD_INPUT, "with --file, give lines in its column line");
+        if (line != null || reference != null) {
+            throw new Failure(Exit.BAD_INPUT, "with --file, give lines and references in its columns");
         }
         trader.warmUp();
         return many(file);
+    }
+
+    private BidName name(String word) {
+        if (line != null && reference != null) {
+            throw new Failure(Exit.BAD_INPUT, "give either --line or --reference");
+        }
+        // An unset variable in a script would otherwise leave the lot, and so name all its bids.
+        if (Stream.of(word, line, reference).anyMatch(part -> part != null && part.isBlank())) {
+            throw new Failure(Exit.BAD_INPUT, "a bid's lot, line or reference cannot be empty");
+        }
+        if (line != null) {
+            return BidName.onLine(word, line);
+        }
+        return reference == null ? BidName.of(word) : BidName.of(word, reference);
     }
 
     @Override
@@ -69,13 +86,13 @@ abstract class Changing extends Sending {
                 .flatMap(row -> row.step().whyLeftOut().stream())
                 .limit(MOST_SHOWN)
                 .forEach(why -> remark("Left out: " + why));
-        if (file != null) {
+        if (file != null || outcome.rows().size() != 1) {
             reportMany(outcome);
         } else if (outcome.bids().isEmpty()) {
             Outcome.Row row = outcome.rows().getFirst();
-            print(new Cleared(row), out -> out.println(inPlaceOfABid(row)));
+            print(new Cleared(row), out -> out.println(opening(outcome) + noBid(row)));
         } else if (table.isText()) {
-            printOne(outcome.bids().getFirst());
+            printOne(outcome);
         } else {
             printTable(outcome, table, BidRow.of(outcome.bids().getFirst()), "");
         }
@@ -89,26 +106,16 @@ abstract class Changing extends Sending {
                     row.step().line(),
                     switch (row.verdict()) {
                         case DONE -> OwnBid.State.WITHDRAWN;
-                        case PASSED_OVER -> OwnBid.State.REPLACED;
-                        case UNCONFIRMED, WAITING -> OwnBid.State.UNCONFIRMED;
-                        case REFUSED, OVERRIDDEN, LEFT_OUT -> OwnBid.State.REFUSED;
+                        case UNCONFIRMED -> OwnBid.State.UNCONFIRMED;
+                        default -> OwnBid.State.REFUSED;
                     });
         }
     }
 
-    static String inPlaceOfABid(Outcome.Row row) {
+    static String noBid(Outcome.Row row) {
         Plan.Step step = row.step();
-        if (step.action() == Plan.Action.PASS_OVER) {
-            return "Nothing was withdrawn: that bid is gone, and %s. To withdraw that too, give %s --line %s."
-                    .formatted(successor(row).orElse("another has its line"), step.lot(), step.line());
-        }
-        return "No bid of yours shows on line %s of %s. %s"
-                .formatted(
-                        step.line(),
-                        step.lot(),
-                        row.verdict() == Verdict.DONE
-                                ? "The line is withdrawn, so a bid that is still on its way to it will not count."
-                                : "The line's withdrawal is not confirmed.");
+        return "No bid of yours shows on %s%s."
+                .formatted(step.line().isEmpty() ? "" : "line " + step.line() + " of ", step.lot());
     }
 
     @Command(
@@ -167,15 +174,16 @@ abstract class Changing extends Sending {
 
         @Override
         void reportMany(Outcome outcome) {
-            String summary =
-                    "In %s, at the new amounts, %s.".formatted(outcome.auction().name(), BidRow.tally(outcome.bids()));
+            String summary = opening(outcome)
+                    + "In %s, at the new amounts, %s."
+                            .formatted(outcome.auction().name(), BidRow.tally(outcome.bids()));
             printTable(outcome, table, BidRow.of(outcome.bids()), summary);
         }
     }
 
     @Command(
             name = "withdraw",
-            description = "Withdraw a bid, or every bid in a file, and free its deposit. "
+            description = "Withdraw a bid, all those on a lot, or every bid in a file, and free its deposit. "
                     + "After the close it is still revealed, marked withdrawn.",
             footer = {
                 "  gavel bid withdraw north-1 --account hydro --auction 2027-03-01",
@@ -200,12 +208,15 @@ abstract class Changing extends Sending {
         @Override
         void reportMany(Outcome outcome) {
             List<Outcome.Row> rows = outcome.rows();
-            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(inPlaceOfABid(row)));
-            String summary = "In %s, %d of %s withdrawn."
-                    .formatted(
-                            outcome.auction().name(),
-                            rows.stream().filter(row -> !row.isAmiss()).count(),
-                            Words.count(rows.size(), "bid"));
+            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(noBid(row)));
+            String summary = opening(outcome)
+                    + "In %s, %d of %s withdrawn."
+                            .formatted(
+                                    outcome.auction().name(),
+                                    rows.stream()
+                                            .filter(row -> row.bid().isPresent() && !row.isAmiss())
+                                            .count(),
+                                    Words.count(rows.size(), "bid"));
             printTable(outcome, table, new Sent(outcome), summary);
         }
     }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,18 +58,14 @@ abstract class Placing extends Sending {
                                 .collect(Collectors.joining()));
     }
 
-    final void printAll(Outcome all, TableOptions table) {
+    /** @param what says what the counted bids are, since the auction may have others */
+    final void printAll(Outcome all, TableOptions table, Function<List<OwnBid>, String> what) {
         Outcome outcome = withoutLeftOut(all);
         String repeats = outcome.repeats() == 0
                 ? ""
                 : " " + outcome.repeats() + " had been given before, and none was placed twice.";
-        String summary = "In " + outcome.auction().name() + ", " + BidRow.tally(outcome.bids()) + "." + repeats;
-        printTable(outcome, table, new Sent(outcome), summary);
-        outcome.rows().stream()
-                .flatMap(row ->
-                        successor(row).map(it -> "Passed over: " + BidRow.named(row.step()) + ", since " + it).stream())
-                .limit(MOST_SHOWN)
-                .forEach(this::remark);
+        String summary = opening(all) + "In " + outcome.auction().name() + ", " + what.apply(outcome.bids()) + ".";
+        printTable(outcome, table, new Sent(outcome), summary + repeats);
     }
 
     @Command(
@@ -98,14 +95,15 @@ abstract class Placing extends Sending {
         @Option(
                 names = "--reference",
                 paramLabel = "TEXT",
-                description = "Your own note. Its text stays on this machine.")
+                description = "Your own name for it, which decides its line on a lot that is sold by the megawatt. "
+                        + "Its text stays on this machine.")
         private String reference = "";
 
         @Option(
                 names = "--line",
                 paramLabel = "NUMBER",
                 description =
-                        "Your own number for it among your bids on the lot. Default: 1, unless it is a further bid.")
+                        "Your own number for it among your bids on the lot. Default: 1, unless its reference decides.")
         private String line = "";
 
         @Override
@@ -127,23 +125,10 @@ abstract class Placing extends Sending {
                                 .map(why -> ": " + why)
                                 .collect(Collectors.joining("", "nothing was placed", "")));
             }
-            OwnBid bid = outcome.bids().getFirst();
-            if (outcome.rows().getFirst().verdict() == Verdict.PASSED_OVER) {
-                var _ = tell(outcome.caveats());
-                // Whoever places one bid wants it to stand, and would take exit code 0 to mean that it does.
-
-                throw new Failure(
-                        hasSent ? Exit.FAILED : Exit.BAD_INPUT,
-                        "nothing was placed: this bid was given before and then " + bid.describe()
-                                + successor(outcome.rows().getFirst())
-                                        .map(it -> ", and " + it)
-                                        .orElse("")
-                                + ". To place it afresh, give a new --reference");
-            }
-            printOne(bid);
+            printOne(outcome);
             if (outcome.repeats() > 0) {
                 note("This bid had been given before, and was not placed twice. "
-                        + "For a second one, give --further and a new --reference.");
+                        + "For a second one, give a free --line and --further.");
             }
         }
     }
@@ -169,7 +154,7 @@ abstract class Placing extends Sending {
 
         @Override
         void report(Client client, Outcome outcome) {
-            printAll(outcome, table);
+            printAll(outcome, table, BidRow::tally);
         }
     }
 
@@ -206,10 +191,12 @@ abstract class Placing extends Sending {
                     outcome.caveats().doubt());
             boolean isSet = outcome.rows().stream().noneMatch(Outcome.Row::isAmiss)
                     && booked.doubt().isEmpty();
-            String summary = "In %s, the book %s: %d added, %d changed, %d unchanged, %d withdrawn."
+            String summary = (isSet
+                            ? "In %s, the book is set: %d added, %d changed, %d unchanged, %d withdrawn."
+                            : opening(outcome)
+                                    + "In %s, the book is not confirmed as you sent it. It was to add %d, change %d, keep %d and withdraw %d.")
                     .formatted(
                             outcome.auction().name(),
-                            isSet ? "is set" : "is not confirmed as you sent it",
                             booked.added(),
                             booked.changed(),
                             booked.unchanged(),
@@ -226,14 +213,15 @@ abstract class Placing extends Sending {
 
         private static long count(Outcome outcome, Plan.Action action) {
             return outcome.rows().stream()
-                    .filter(row -> row.step().action() == action)
+                    .filter(row -> row.step().action() == action && row.bid().isPresent())
                     .count();
         }
     }
 
     @Command(
             name = "again",
-            description = "Place the bids that wait after a postponement. It is safe from any machine.",
+            description = "Place the bids that wait after a postponement, as they were. It is safe from any machine. "
+                    + "First place those whose amounts you want to change, and withdraw those that you no longer want.",
             footer = "  gavel bid again --except north-1 --account hydro --auction 2027-03-01")
     static final class Again extends Placing {
         @Option(
@@ -262,7 +250,10 @@ abstract class Placing extends Sending {
                                 Words.count(client.cluster().overlap() - 1, "validator"),
                                 client.cluster().quorum() - 1));
             }
-            printAll(outcome, table);
+            printAll(
+                    outcome,
+                    table,
+                    bids -> bids.isEmpty() ? "nothing was sent again" : "sent again, " + BidRow.tally(bids));
         }
     }
 }

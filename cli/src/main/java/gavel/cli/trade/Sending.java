@@ -6,7 +6,6 @@ import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
-import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.client.sheet.Mistakes;
@@ -17,7 +16,6 @@ import gavel.client.trader.Outcome;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Request;
-import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.protocol.Listing;
 import java.io.UncheckedIOException;
@@ -43,9 +41,6 @@ abstract class Sending extends TraderAction {
 
     /** The terms of the auction that the request went to. */
     private @Nullable Listing listing;
-
-    /** Whether any entry went with the request, if only one of an earlier instruction. */
-    boolean hasSent;
 
     /** What a script gets for a file of bids. */
     record Sent(List<BidRow> bids, int repeats, Optional<String> doubt) {
@@ -86,21 +81,9 @@ abstract class Sending extends TraderAction {
 
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
-            outcome = bids.send(request, consent(), (done, total) -> {
-                hasSent = true;
-                bar.sent(done, total);
-            });
+            outcome = bids.send(request, consent(), bar);
         } catch (NothingSent e) {
             throw explained(e);
-        } catch (ClusterException e) {
-            if (e.isRefusal()
-                    || !(request instanceof Request.Place)
-                    || consent().kinds().contains(Slip.Kind.UNREAD)) {
-                throw e;
-            }
-            throw new Failure(
-                    Exit.UNAVAILABLE,
-                    e.getMessage() + ". Give the command again, or bid without a read with --allow unread");
         }
         listing = trader.bids(outcome.auction()).listing();
         report(client, outcome);
@@ -129,33 +112,27 @@ abstract class Sending extends TraderAction {
                             : "What is unconfirmed is stored in the folder, and may or may not count. ")
                     + "Give the same command again: it cannot place a bid twice.");
         }
-        return switch (outcome.conclusion()) {
-            case CONFIRMED -> Exit.OK;
-            case UNCONFIRMED -> Exit.UNAVAILABLE;
-            case NEEDS_ATTENTION -> Exit.FAILED;
-        };
+        return exit(outcome.conclusion());
     }
 
     private static String heading(Outcome.Row row) {
         return row.verdict() == Verdict.UNCONFIRMED ? "Not confirmed: " : "Not done: ";
     }
 
-    /** What has become of the bid that a row which was passed over once named. */
-    static Optional<String> successor(Outcome.Row row) {
-        return row.step()
-                .from()
-                .filter(bid -> row.verdict() == Verdict.PASSED_OVER && bid.state() != OwnBid.State.WITHDRAWN)
-                // A change that had no receipt has been finished by now.
-                .flatMap(bid -> bid.change()
-                        .filter(change -> !change.failed())
-                        .map(change -> Optional.of(BidRow.named(change.amount(), change.quantity(), bid.lot()))
-                                .filter(_ -> !change.withdrawal()))
-                        .orElseGet(() -> Optional.of(BidRow.named(bid.amount(), bid.quantity(), bid.lot()))))
-                .map(bid -> bid + " has taken its place");
+    /** Opens a report that is no success, whose bids may still read "acknowledged". */
+    static String opening(Outcome outcome) {
+        List<Outcome.Row> amiss =
+                outcome.rows().stream().filter(Outcome.Row::isAmiss).toList();
+        if (outcome.conclusion() == Outcome.Conclusion.UNCONFIRMED) {
+            return "Not confirmed. ";
+        }
+        return amiss.isEmpty() ? "" : amiss.size() < outcome.rows().size() ? "Not all done. " : "Not done. ";
     }
 
-    final void printOne(OwnBid bid) {
-        print(BidRow.of(bid), out -> out.println(BidRow.sentence(bid, Objects.requireNonNull(listing))));
+    final void printOne(Outcome outcome) {
+        OwnBid bid = outcome.bids().getFirst();
+        String sentence = opening(outcome) + BidRow.sentence(bid, Objects.requireNonNull(listing));
+        print(BidRow.of(bid), out -> out.println(sentence));
     }
 
     /** At a terminal, a long table shows only the bids that are not in order. */

@@ -6,6 +6,7 @@ import gavel.client.Client;
 import gavel.client.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Caveats;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.Trader;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
@@ -46,6 +47,15 @@ public abstract class TraderAction extends ClusterAction {
             return Exit.FAILED;
         }
         return caveats.doubt().isPresent() ? Exit.UNAVAILABLE : Exit.OK;
+    }
+
+    /** One rule for every command that sends or lists bids. */
+    static Exit exit(Outcome.Conclusion conclusion) {
+        return switch (conclusion) {
+            case CONFIRMED -> Exit.OK;
+            case UNCONFIRMED -> Exit.UNAVAILABLE;
+            case NEEDS_ATTENTION -> Exit.FAILED;
+        };
     }
 
     /** Makes a sentence of what the library says. */

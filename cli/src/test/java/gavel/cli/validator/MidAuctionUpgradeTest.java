@@ -6,6 +6,7 @@ import static gavel.cli.validator.ReleasesTest.CLUSTER;
 import static gavel.cli.validator.ReleasesTest.EXCHANGE;
 import static gavel.cli.validator.ReleasesTest.RELEASES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import gavel.client.sheet.Sheet;
 import gavel.rehearsal.cluster.Addresses;
@@ -122,13 +123,40 @@ class MidAuctionUpgradeTest {
         assertThat(admin.ok("bid list --auction open" + as("cora"))).contains("won", "lost");
         // It had no receipt, so it counts only if some disk had its certificate. Its trader must be told which.
         boolean inFlightCounts = results().contains("in-flight,sold,emil,77.00,0.00,1,");
-        assertThat(admin.ok("bid list --csv --auction open" + as("emil")))
-                .contains(inFlightCounts ? ",won," : ",excluded,");
+        Administrator.Ran emils = admin.gavel("bid list --csv --auction open" + as("emil"));
+        assertThat(emils.text()).contains(inFlightCounts ? ",won," : ",excluded,");
+        assertThat(emils.exit()).isEqualTo(inFlightCounts ? 0 : 1);
         eventually(() -> assertThat(admin.ok("exchange accounts --csv" + EXCHANGE))
                 .contains("\nanna,9660.00,0.00,340.00,", "\nbert,9440.00,0.00,560.00,", "\ncora,9680.00,0.00,320.00,")
                 .contains(
                         "\ndirk,9710.00,0.00,290.00,",
                         inFlightCounts ? "\nemil,9923.00,0.00,77.00," : "\nemil,10000.00,0.00,0.00,"));
+    }
+
+    @Test
+    void itsBidsCanBeRepeatedChangedAndWithdrawnAndNoneDoubles() throws Exception {
+        assumeFalse(ReleasesTest.predatesLines(release), "such a listing takes no entries");
+        admin.start(CONFIGS);
+        Files.writeString(folder.resolve("ties.csv"), "lot,amount,reference\ntied,200,tied\nlast,150,last\n");
+        Files.writeString(folder.resolve("stale.csv"), "lot,amount,reference\nreplaced,300,replaced\n");
+        Files.writeString(folder.resolve("flight.csv"), IN_FLIGHT);
+        Files.writeString(folder.resolve("book.csv"), "lot,amount\nlast,150\n");
+        assertThat(admin.ok("bid send @ties.csv --auction open" + as("cora"))).contains("2 had been given before");
+        admin.refused("bid send @stale.csv --auction open" + as("anna"), 2, "replaced");
+        admin.ok("bid replace replaced 260 --auction open" + as("anna"));
+        admin.ok("bid withdraw later --auction open" + as("bert"));
+        admin.ok("bid set @book.csv --auction open" + as("dirk"));
+        admin.ok("bid send @flight.csv --auction open" + as("emil"));
+
+        admin.restartAt(CLOSE.minusSeconds(3), CONFIGS);
+        assertThat(results())
+                .contains("tied,sold,cora,200.00,", "last,sold,dirk,150.00,", "replaced,sold,anna,260.00,")
+                .contains("later,sold,cora,305.00,", "in-flight,sold,emil,77.00,");
+        assertThat(LOTS.stream()
+                        .map(lot -> rowsNow(lot).stream()
+                                .filter(row -> row.matches(".* (won|lost)"))
+                                .count()))
+                .containsExactly(3L, 2L, 1L, 1L, 4L, 1L);
     }
 
     @Test
@@ -173,7 +201,9 @@ class MidAuctionUpgradeTest {
         admin.restartAt(Instant.now(), CONFIGS);
         admin.ok("audit export settled --out @settled" + EXCHANGE);
         assertThat(admin.ok("audit @settled" + CLUSTER)).isEqualTo(admin.ok("audit @export" + CLUSTER));
-        assertThat(admin.ok("bid list --auction cancelled" + as("anna"))).contains("cancelled (Storm)");
+        Administrator.Ran cancelled = admin.gavel("bid list --auction cancelled" + as("anna"));
+        assertThat(cancelled.text()).contains("cancelled (Storm)");
+        assertThat(cancelled.exit()).isOne();
         admin.refused("auction rows north --auction cancelled" + CLUSTER, 1, "cancelled");
         admin.refused("audit export cancelled --out @cancelled" + EXCHANGE, 1, "its bids stay sealed");
     }
