@@ -70,28 +70,7 @@ class StaleBoundTest {
                 .hasMessageStartingWith("nothing was sent or stored");
     }
 
-    /** It would otherwise lie in the folder, for a desk to send later. */
-    @Test
-    void aChangeThatIsOnItsWayFollowsAPostponementWhateverTheNewRange() throws IOException {
-        Player player = withABid("tide");
-        Path other = player.bareKey(player.home);
-        AuctionInfo first = player.auction();
-        Caller justAfterItsRead = new Caller(Moment.now(), Duration.ZERO, _ -> {
-            if (player.auction().id().equals(first.id())) {
-                player.postpone("lot,reserve,deposit,highest\nsouth,1,500,300");
-                player.run(other, "bid again");
-            }
-            return Caller.Presence.WAITS;
-        });
 
-        var _ = new Trader(venue.client(), AccountFolder.open(player.home))
-                .bids(first)
-                .send(raise(301), Consent.NONE, Progress.NONE, justAfterItsRead);
-
-        assertThat(Player.listed(player.run(other, "bid list --json"), "state", "acknowledged"))
-                .as(player::story)
-                .containsExactly("south 301");
-    }
 
     private static Request raise(int euros) {
         return new Request.Replace(

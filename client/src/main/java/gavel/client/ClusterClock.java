@@ -90,14 +90,6 @@ public final class ClusterClock {
         return latest.flatMap(reading -> reading.strays(Moment.now()));
     }
 
-    /** Runs the work on a thread of its own at this time of the validators', unless that has passed or the client is closed by then. */
-    public void at(long timeNs, Runnable work) {
-        long delayNs = timeNs - guessNs();
-        if (delayNs > 0) {
-            client.after(delayNs, () -> Thread.startVirtualThread(work));
-        }
-    }
-
     /**
      * The time of this call, for an order that races a close. This machine's clock alone never gives it, so it waits until 2q - n
      * validators give their time, or one bears that clock out.

@@ -235,7 +235,7 @@ final class EntrySearch {
                 continue;
             }
             Replies.OwnEntries answer = reply.as(Replies.OwnEntries.class);
-            extent.onPage().accept(answer.entries().count());
+
             Findings.Shown shown = findings.take(validator, answer);
             if (shown == Findings.Shown.FORGERY) {
                 // A liar's lane can put one on an honest validator's disk, so it is a lie only once it has been

@@ -1,19 +1,17 @@
 package gavel.client;
 
 import gavel.protocol.api.Omission;
-import java.util.function.IntConsumer;
 
 /**
  * How much of an account's entries a search is to find.
  *
  * @param omission what validators may leave out
  * @param most once it has found so many, the search ends with a shortfall
- * @param onPage is told how many entries each answer has, before they are checked
  */
-public record Extent(Omission omission, int most, IntConsumer onPage) {
+public record Extent(Omission omission, int most) {
     public static final Extent ALL = without(Omission.NONE);
 
     public static Extent without(Omission omission) {
-        return new Extent(omission, Integer.MAX_VALUE, _ -> {});
+        return new Extent(omission, Integer.MAX_VALUE);
     }
 }

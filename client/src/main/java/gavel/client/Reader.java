@@ -189,6 +189,27 @@ public final class Reader {
                 this::confirmed);
     }
 
+    /** Completes once a quorum says that the listing with this id and name was cancelled. That holds against 13 liars. */
+    public CompletableFuture<AuctionInfo> cancellation(AuctionInfo listing) {
+        Inquiry<AuctionInfo> asked = inquire(0, Call.get(Urls.withEdition(Urls.auction(listing.id()))), reply -> {
+            AuctionInfo info = reply.as(AuctionInfo.class);
+            return verified(
+                    info,
+                    info.id().equals(listing.id())
+                            && info.name().equals(listing.name())
+                            && info.stage() == Stage.CANCELLED);
+        });
+        CompletableFuture<AuctionInfo> agreed =
+                Futures.map(asked.lasting(_ -> true).ofAtLeast(cluster.quorum()).agreed(_ -> true), List::getFirst);
+        return Futures.orElse(
+                agreed,
+                ClusterException.class::isInstance,
+                () -> CompletableFuture.failedFuture(new ClusterException(
+                        false,
+                        "%d validators must confirm that the listing %s was cancelled, and fewer did"
+                                .formatted(cluster.quorum(), listing.id()))));
+    }
+
     /**
      * A bid stays sealed until the close that its auction's id hashes, against more liars than can agree on an answer.
      * So an open auction's close is checked against its listing: they could otherwise show a later one.

@@ -19,7 +19,7 @@ final class Presence {
     private final Moment came = Moment.now();
     private final RoutingContext http;
     private final Context loop;
-    private volatile CompletableFuture<Caller.Presence> found = new CompletableFuture<>();
+    private volatile CompletableFuture<Boolean> found = new CompletableFuture<>();
     private volatile boolean hasTicket;
 
     /** Call it on the connection's thread. */
@@ -34,7 +34,11 @@ final class Presence {
             throw new IllegalArgumentException("the header " + GIVEN + " must be the nanoseconds since 1970");
         }
         long heldUpNs = givenNs == null ? 0 : Math.max(0, came.wallNs() - Long.parseLong(givenNs));
-        return new Caller(came, Duration.ofNanos(heldUpNs), this::find);
+        return new Caller() {
+@Override public Moment given() { return came; }
+@Override public Duration heldUp() { return Duration.ofNanos(heldUpNs); }
+@Override public boolean goesAhead() { return find(Duration.ofSeconds(1)); }
+};
     }
 
     /** An answer, perhaps a ticket, is about to go. Call it on the connection's thread. */
@@ -44,19 +48,19 @@ final class Presence {
 
     /** The caller has come with its ticket. */
     void asks() {
-        found.complete(Caller.Presence.WAITS);
+        found.complete(true);
     }
 
     /** One that has a ticket shows by its next question that it waits. */
-    private Caller.Presence find(Duration patience) {
-        CompletableFuture<Caller.Presence> presence = new CompletableFuture<>();
+    private boolean find(Duration patience) {
+        CompletableFuture<Boolean> presence = new CompletableFuture<>();
         found = presence;
         // The timer lets the connection's thread first read what has come, which may be the hang-up.
         loop.runOnContext(_ -> loop.owner().setTimer(1, _ -> {
             if (hasTicket) {
-                var _ = presence.completeOnTimeout(Caller.Presence.AWAY, patience.toMillis(), TimeUnit.MILLISECONDS);
+                var _ = presence.completeOnTimeout(true, patience.toMillis(), TimeUnit.MILLISECONDS);
             } else {
-                presence.complete(http.response().closed() ? Caller.Presence.GONE : Caller.Presence.WAITS);
+                presence.complete(!http.response().closed());
             }
         }));
         return presence.join();

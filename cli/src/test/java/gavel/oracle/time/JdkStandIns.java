@@ -2,7 +2,7 @@ package gavel.oracle.time;
 
 import static gavel.oracle.time.Simulation.current;
 
-import gavel.client.Slew;
+
 import java.io.FileDescriptor;
 import java.nio.channels.FileChannel;
 import java.security.SecureRandom;
@@ -39,10 +39,7 @@ public final class JdkStandIns {
         return current().clocks.stopwatchNs();
     }
 
-    @Replaces(Slew.class)
-    public static Optional<Long> ns() {
-        return Optional.of(current().clocks.slewNs());
-    }
+
 
     @Replaces(Instant.class)
     public static Instant now() {

@@ -2,11 +2,12 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
+import gavel.client.Moment;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid.State;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
-import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.ledger.Stage;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -47,13 +47,13 @@ public final class Bids {
 
     /** Reads, and makes every check that {@link #send} would. It reports mistakes and slips, and seals nothing. */
     public Plan plan(Request request, Consent consent) {
-        Command command = new Command(Caller.direct(trader.given()), consent, Progress.NONE, Futures.PATIENCE);
-        return auction.sweptBooks.keptDuring(() -> command.plan(auction, request));
+        return auction.sweptBooks.keptDuring(new Command(auction, request, consent)::plan);
     }
 
     /**
      * Reads, plans, stores, sends and reads again. If it throws, nothing was stored or sent: {@link NothingSent} for
-     * mistakes and slips, ClusterException if the auction has closed or a needed read failed, UncheckedIOException for the disk.
+     * mistakes and slips, {@link NotSent} without a quorum, another ClusterException if the auction has ended, and
+     * UncheckedIOException for the disk.
      */
     public Outcome send(Request request, Consent consent, Progress progress) {
         return send(request, consent, progress, Futures.PATIENCE);
@@ -61,18 +61,20 @@ public final class Bids {
 
     /** The same, but it stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
-        return send(new Command(Caller.direct(trader.given()), consent, progress, patience), request);
+        Moment given = trader.given();
+        return send(request, consent, progress, patience, () -> given);
     }
 
     /** The same for a request that another program has given. */
     public Outcome send(Request request, Consent consent, Progress progress, Caller caller) {
-        return send(new Command(caller, consent, progress, Futures.PATIENCE), request);
+        return send(request, consent, progress, Futures.PATIENCE, caller);
     }
 
-    private Outcome send(Command command, Request request) {
+    private Outcome send(Request request, Consent consent, Progress progress, Duration patience, Caller caller) {
         boolean isBook = request instanceof Request.Book && trader.booksUnderWay.add(auction.id);
         try {
-            return auction.sweptBooks.keptDuring(() -> command.send(auction, request));
+            return auction.sweptBooks.keptDuring(
+                    () -> new Command(auction, request, consent).send(caller, progress, patience));
         } finally {
             if (isBook) {
                 trader.booksUnderWay.remove(auction.id);
@@ -98,7 +100,7 @@ public final class Bids {
         return send(new Request.Book(book), consent, progress);
     }
 
-    /** Replaces the bid with this reference, lot or start of a slot, and returns the new one. */
+    /** Replaces the bid with this reference or lot, and returns the new one. */
     public OwnBid replace(String which, Money amount, Optional<Money> deposit, boolean anyAmount) {
         Consent consent = new Consent(anyAmount, false);
         return replace(List.of(new Repricing(BidName.of(which), amount, deposit)), consent, Progress.NONE)
@@ -156,32 +158,27 @@ public final class Bids {
     /** Asks one validator for entries that the folder lacks, and reads a quorum if it has any. Cheap enough for every few seconds. */
     public void glance(int validator) {
         if (new ListingRead(trader, auction.info()).hasNewsAt(validator)) {
-            var _ = Survey.await(auction.survey.start());
+            var _ = Survey.await(auction.survey.start(Survey.Depth.WHOLE));
         }
     }
 
     /** Whether {@link #resend} has anything to do. It asks nothing. */
     public boolean hasUnfinished() {
-        return auction.present().equals(auction)
-                && auction.info().stage() != Stage.SETTLED
-                && (hasWordsToSend() || hasOwn((line, _) -> line.hasUnsharedChange()));
+        return !auction.info().hasEnded() && !auction.look(Bids::unfinished).isEmpty();
     }
 
     /**
-     * Sends this folder's last words that have no receipt, but not those on their way already. Each is dated when it was given,
-     * so it overrides nothing said since. Once bidding has closed, it only asks. A cancelled listing's changes go to the next.
+     * Sends this folder's last words that have no receipt, as they were sealed, but not those on their way already. So each keeps
+     * its date, and overrides nothing said since. Once bidding has closed, it only asks.
      */
     public void resend(Progress progress) {
-        if (!hasUnfinished()) {
-            return;
+        if (hasUnfinished() && auction.info().stage() == Stage.OPEN) {
+            auction.sender.send(auction.store.write(() -> unfinished(auction.view())), progress, Futures.PATIENCE);
         }
-        switch (auction.info().stage()) {
-            case OPEN -> finish(progress);
-            case CANCELLED -> followPostponement(progress);
-            default -> {
-                var _ = recent().statement(progress);
-            }
+        if (hasUnfinished()) {
+            var _ = recent().read(progress);
         }
+        var _ = trader.stores.flush();
     }
 
     /** The receipt of a bid's latest change, or the proof of its row if that was lost. A slot names its own. */
@@ -208,45 +205,26 @@ public final class Bids {
 
     /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
     public void getReady() {
-        var _ = auction.survey.start().thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
+        getReady(Survey.Depth.WHOLE);
     }
 
-    /**
-     * The same for a trader that will be given this request and no other, as by one command. If that only withdraws, a folder
-     * that is far behind then reads no more than it needs.
-     */
+    /** The same for a trader that will be given one request and no other. That may not need all that a folder far behind lacks. */
+    public void getReadyForOne() {
+        getReady(Survey.Depth.PAGE);
+    }
+
     public void getReadyForOnly(CompletableFuture<Request> request) {
-        trader.focus.set(auction.id, request);
-        getReady();
+        getReadyForOne();
     }
 
-    /** A waiting bid's replacement is due once another machine has placed the old amount, which only a read shows. */
-    private boolean hasWordsToSend() {
-        return hasOwn(LineView::awaits) || !auction.undated().isEmpty();
+    private void getReady(Survey.Depth depth) {
+        var _ = auction.survey.start(depth).thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
     }
 
-    private void finish(Progress progress) {
-        if (!hasWordsToSend()) {
-            var _ = recent().read(progress);
-        }
-        if (hasWordsToSend()) {
-            new Command(Caller.direct(trader.given()), Consent.NONE, progress, Futures.PATIENCE).finish(auction);
-        }
-    }
-
-    private void followPostponement(Progress progress) {
-        AuctionInfo latest =
-                Futures.await(trader.client.reader().auction(auction.info().name()));
-        if (!latest.id().equals(auction.id) && trader.auctions().contains(latest)) {
-            trader.bids(latest).resend(progress);
-        }
-    }
-
-    /** Whether one of this folder's words that have no receipt is such, on its line. */
-    private boolean hasOwn(BiPredicate<LineView, Word> such) {
-        return auction.look(view -> view.listings().stream()
-                .flatMap(words -> words.unproven().stream())
-                .anyMatch(word -> word.isOwn() && such.test(view.line(word.id), word)));
+    private static List<Word> unfinished(View view) {
+        return view.present().unproven().stream()
+                .filter(word -> word.isOwn() && view.line(word.id).awaits(word))
+                .toList();
     }
 
     /** Any key reads a public row, so it is asked for even if the entries could not be. */
@@ -254,15 +232,15 @@ public final class Bids {
         recall();
         if (auction.look(view -> view.present().lastRead().isEmpty())) {
             // A new machine has every receipt to fetch, and a shared read tells nobody how far it is.
-            var _ = new ListingRead(trader, auction.info()).read(progress);
+            var _ = new ListingRead(trader, auction.info()).read(Survey.Depth.WHOLE, progress);
         }
-        Survey.Reading reading = Survey.await(auction.survey.start());
+        Survey.Reading reading = Survey.await(auction.survey.start(Survey.Depth.WHOLE));
         if (auction.info().stage() == Stage.SETTLED) {
             try {
                 new ListingRead(trader, auction.info()).lookUpRows(progress);
             } catch (ClusterException e) {
                 return new Survey.Reading(
-                        reading.shortfall().or(() -> Optional.of(e)), reading.unseen(), reading.hidesExposure());
+                        reading.shortfall().or(() -> Optional.of(e)), false, reading.unseen(), reading.hidesExposure());
             }
         }
         return reading;
@@ -279,7 +257,7 @@ public final class Bids {
         auction.sender.collect();
         auction.sweptBooks.letGo();
         List<String> notes = new ArrayList<>(trader.stores.flush());
-        notes.addAll(auction.look(view -> new Unfinished(view).notes().toList()));
+
         if (auction.look(view -> view.present().skipping().below() > 0)) {
             notes.add(
                     "the rows of earlier books were not read, so an unchanged row may rank earlier in a tie than its stamp says");
@@ -288,17 +266,41 @@ public final class Bids {
         boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
         return auction.look(view -> new Statement(
                 view.auction(),
-                view.bids().stream()
-                        .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED))
+                Stream.concat(
+                                view.bids().stream()
+                                        .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED)),
+                                auction.stores(view)
+                                        .flatMap(store -> store.outageEntries().unsent()))
                         .toList(),
                 view.earlier(),
                 auction.exposure(view),
-                auction.caveats(view, reading, warnings(view), notes).orInDoubt(pendingBook(view))));
+                auction.caveats(view, reading, outageAlerts(view), notes).orInDoubt(pendingBook(view))));
     }
 
-    private static List<String> warnings(View view) {
-        return Stream.concat(new Unordered(view).warnings().stream(), new Unfinished(view).alerts())
-                .toList();
+    private List<String> outageAlerts(View view) {
+        return view.isOpen()
+                ? auction.store
+                        .outageEntries()
+                        .alerts(slot -> view.present()
+                                .in(slot)
+                                .filter(word -> stands(view, word))
+                                .isPresent())
+                : List.of();
+    }
+
+    /** Whether the word's line says the same, and no other has a bid that it is meant to end. */
+    private static boolean stands(View view, Word word) {
+        Stream<LineView> reached = view.on(word.id.lot()).stream()
+                .filter(line -> line.id().equals(word.id)
+                        || word.sweeps()
+                        || (word.isWithdrawal()
+                                && word.mark != Entries.NO_MARK
+                                && line.top()
+                                        .filter(top -> top.mark == word.mark)
+                                        .isPresent()));
+        return word.isWithdrawal()
+                ? reached.noneMatch(LineView::isWanted)
+                : view.line(word.id).top().filter(word::saysTheSame).isPresent();
     }
 
     private Optional<String> pendingBook(View view) {

@@ -50,7 +50,7 @@ final class Booking {
         this.timing = planner.setting.timing();
         this.wishes = wishes;
         this.marks = new long[wishes.size()];
-        this.origin = new Origin(timing.given(), Optional.empty());
+        this.origin = timing.origin();
     }
 
     void plan() {

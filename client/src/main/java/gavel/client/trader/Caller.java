@@ -1,39 +1,29 @@
 package gavel.client.trader;
 
 import gavel.client.Moment;
+import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.List;
 
 /**
- * Whoever gives a request. A program that takes requests from others, as the desk does, can get one late, or after its caller has
- * given up and said something else.
- *
- * @param given when the request came
- * @param heldUp how long it may have been on its way before that
- * @param presence says whether the caller is still there. It may block for so long, until it knows
+ * Whoever gives a request. A program that takes requests from others, as the desk does, can get one late, and may try it again after
+ * {@link NotSent}. Every try is dated from when the request came.
  */
-public record Caller(Moment given, Duration heldUp, Function<Duration, Presence> presence) {
-    public enum Presence {
-        WAITS,
-        /** It has left the request, and may come back for the answer or may have said something else by now. */
-        AWAY,
-        /** It has hung up, perhaps long before the request came. */
-        GONE
+public interface Caller {
+
+    /** When the request came. */
+    Moment given();
+
+    /** How long it may have been on its way before that. */
+    default Duration heldUp() {
+        return Duration.ZERO;
     }
 
-    /** The thread that makes the call. */
-    static Caller direct(Moment given) {
-        return new Caller(given, Duration.ZERO, _ -> Presence.WAITS);
+    /** Is asked once in a try, after the read and before anything is stored. It may block. If it says no, nothing is sent. */
+    default boolean goesAhead() {
+        return true;
     }
 
-    /** The caller as it is found within that time. Its presence no longer changes or blocks. */
-    Caller found(Duration patience) {
-        Presence found = presence.apply(patience);
-        return new Caller(given, heldUp, _ -> found);
-    }
-
-    /** Only of one that has been {@link #found}. */
-    boolean is(Presence wanted) {
-        return presence.apply(Duration.ZERO) == wanted;
-    }
+    /** Is told the slots of the request's new entries, once they are on disk. */
+    default void stored(List<Digest> slots) {}
 }

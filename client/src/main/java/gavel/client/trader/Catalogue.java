@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.LotHistory;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The cluster's auctions and the account's admissions as last heard, so that a change can be stored in an outage. Thread-safe. */
+/** The cluster's auctions and the account's admissions as last heard, so that bids can be listed in an outage. Thread-safe. */
 final class Catalogue {
     private static final Comparator<AuctionInfo> PROGRESS = Comparator.comparing(Catalogue::isSettled)
             .thenComparing(AuctionInfo::stage)
@@ -49,6 +50,12 @@ final class Catalogue {
         return Objects.requireNonNull(auctions.get(id));
     }
 
+    /** Whether a mark names a bid in the listing. That is taken to be so of one that has not been heard of. */
+    synchronized boolean hasMarks(Digest id) {
+        journal.unread().forEach(this::apply);
+        return !auctions.containsKey(id) || LotHistory.hasMarks(auction(id).rules());
+    }
+
     synchronized boolean hasPosition(Digest id) {
         return positions.containsKey(id);
     }
@@ -73,14 +80,6 @@ final class Catalogue {
         return Stream.concat(Stream.of(auction(id)), cancelled).toList().reversed();
     }
 
-    /** The listing that has taken this one's place, or else this one. */
-    AuctionInfo present(Digest id) {
-        return namesakes(id).stream()
-                .dropWhile(other -> !other.id().equals(id))
-                .reduce((listing, next) -> listing.stage() == Stage.CANCELLED ? next : listing)
-                .orElseGet(() -> auction(id));
-    }
-
     /** The settled listings, and the cancelled ones whose places they took. */
     Set<Digest> over() {
         Set<Digest> over = new HashSet<>();
@@ -98,7 +97,7 @@ final class Catalogue {
 
     /**
      * A stage never goes back, and no withdrawn lot returns, though validators that lag may say so. Liars may call a settled auction a
-     * cancelled listing of another, whose marks would then show equal amounts. So a settlement is final, and nothing else changes a name.
+     * cancelled listing of another. So a settlement is final, and nothing else changes a name.
      */
     synchronized void hear(AuctionInfo news) {
         auctions.merge(

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.trader.Origin.Reach;
+import gavel.client.legacy.Undated.Reach;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -149,7 +149,7 @@ final class Changing {
             String reference = reference(name, old);
             Optional<Ask> amount = Optional.of(ask);
             // A bid that has yet to be compared with the lot's other lines still has to be at its new amount.
-            int twins = old.origin().unread().map(Origin.Unread::twins).orElse(0);
+            int twins = 0;
             long mark = view.hasMarks() && sharesMark(old) ? Planner.randomMark() : old.mark;
             planner.say(line, amount, deposit, mark, reference, reach(name, old), twins);
             Action action = sameAmount && deposit.equals(kept) ? Action.KEEP : Action.REPLACE;

@@ -1,38 +1,43 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.Moment;
 import gavel.client.TimeBounds;
-import gavel.client.Times;
-import gavel.client.sheet.Mistakes;
+import gavel.client.trader.Survey.Depth;
+import gavel.client.trader.Survey.Reading;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.Stage;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** One request on its way: it reads, plans, stores, sends and reads again. */
+/**
+ * One request on its way. It reads, plans, seals and stores, sends, and reads again, each once and in one listing.
+ *
+ * <p>A {@link Planner#isDirect direct} request seals the same entries whatever a read shows. So if that read is slow, it goes with
+ * only the validators' time.
+ */
 final class Command {
-    /** How long a request waits for a read before it goes by the folder, if it may. Near the close it cannot spare so much. */
-    static final Duration BRIEF = Duration.ofSeconds(1);
 
-    private static final Duration BRIEF_NEAR_CLOSE = Duration.ofMillis(250);
-    static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
+    /** A read gives the time too, so a direct request asks for the time alone only after this. */
+    private static final Duration HEAD_START = Duration.ofMillis(250);
 
-    /** The same for a preview, and for a request that the folder alone would refuse. */
-    private static final Duration LONGER = Duration.ofSeconds(2);
+    /** How long it then still waits for the read, which lets it check more. Near the close it cannot spare that. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
 
-    private static final String STOPPED_BY_THE_PAST =
-            "the validators were slow, and what the folder last knew of the funds, the lot or your bids did not allow this. That has changed: give it again";
+    private static final Duration NEAR_CLOSE = Duration.ofSeconds(10);
+
+    /** The date of an older request may be over half a second late, so it needs a read to see what it would override. */
+    private static final Duration PROMPT = Duration.ofSeconds(5);
+
+    /** How long a preview waits for a read before it goes by the folder. */
+    private static final Duration PREVIEW = Duration.ofSeconds(2);
 
     /**
      * A plan whose entries are on disk, unless it had mistakes.
@@ -40,100 +45,57 @@ final class Command {
      * @param sealed those that it made
      * @param commit present if they are a set
      */
-    record Stored(OwnAuction auction, Planner.Planned planned, List<Word> sealed, Optional<Entries> commit) {
-        List<Word> lastSeals() {
-            return auction.look(view -> sealed.stream()
-                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
-                    .toList());
-        }
+    record Stored(Planner.Planned planned, Timing timing, List<Word> sealed, Optional<Entries> commit) {}
 
-        /** The folder's single words that have been given above its own since. */
-        Stream<Word> laterOwnWords(View view) {
-            return sealed.stream()
-                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
-                    .flatMap(word -> view.line(word.id).above(word))
-                    .map(Word::source)
-                    .filter(word -> word.wasSeenWhenSealed() && view.counts(word) && !word.isHeldBack())
-                    .distinct();
-        }
-
-        List<Word> laterOwnWordsToSend(View view) {
-            return laterOwnWords(view)
-                    .filter(word -> view.line(word.id).awaits(word))
-                    .toList();
-        }
-
-        /** Its words as they were last sealed, but for those that cannot go yet. */
-        List<Word> toSend() {
-            return auction.look(view -> Stream.concat(sealed.stream(), planned.resends().stream())
-                    .flatMap(word -> Instruction.sealsOf(view, word).stream())
-                    .filter(word -> view.counts(word) && !word.isHeldBack())
-                    .toList());
-        }
-    }
-
-    private record Read(OwnAuction auction, CompletableFuture<Survey.Reading> answer, Survey.Reading soFar) {}
-
+    private final OwnAuction auction;
+    private final Request request;
     private final Consent consent;
-    private final Progress progress;
-    private final Duration patience;
-    private final Caller caller;
 
-    /** Stands in once the caller has gone. Its words are then dated as any that were stored. */
-    private final Caller nobody = Caller.direct(Moment.now());
-
-    /** False once a change has been sent. If an amount stopped its second giving, validators would see that, and a resend would still send it. */
-    private boolean checksAmounts = true;
-
-    Command(Caller caller, Consent consent, Progress progress, Duration patience) {
+    Command(OwnAuction auction, Request request, Consent consent) {
+        this.auction = auction;
+        this.request = request;
         this.consent = consent;
-        this.progress = progress;
-        this.patience = patience;
-        this.caller = caller;
     }
 
-    Plan plan(OwnAuction addressed, Request request) {
-        Read read = read(addressed, request, true);
-        OwnAuction auction = read.auction();
-        Planner.Planned planned = auction.trader.stores.look(() -> plan(auction, request, read.soFar(), caller));
-        var _ = auction.trader.stores.flush();
-        return new Plan(planned.steps(), planned.mistakes(), read.soFar().doubt(), planned.exposure());
-    }
-
-    Outcome send(OwnAuction addressed, Request request) {
-        Read read = read(addressed, request, false);
-        Survey.Reading reading = read.soFar();
-        if (request instanceof Request.Book && lacksTime(read.auction())) {
-            askTheTime(read.auction());
+    Plan plan() {
+        prepare();
+        CompletableFuture<Reading> read = auction.survey.start(Depth.WHOLE);
+        Reading reading = auction.canPlanByTheFolder() ? Survey.await(read, PREVIEW) : Survey.await(read);
+        requireOpen();
+        if (reading.refusal().isPresent() || !auction.canPlanByTheFolder()) {
+            require(reading);
         }
+        Planner.Planned planned = auction.trader.stores.look(() -> plan(reading, Timing.ofPreview()));
+        var _ = auction.trader.stores.flush();
+        return new Plan(planned.steps(), planned.mistakes(), reading.doubt(), planned.exposure());
+    }
 
-        Stored stored = store(read.auction(), request, reading);
-        if (!stored.planned().isClean() && reading.shortfall().isPresent()) {
-            reading = awaitUnlessInOutage(read);
-            if (!route(read.auction(), request).equals(read.auction())) {
-                if (stored.planned().onlyAmountsStopIt()) {
-                    throw nothingSent(false, STOPPED_BY_THE_PAST);
-                }
-                return send(read.auction(), request);
-            }
-            requireReady(read.auction(), request, reading);
-            if (stored.planned().onlyAmountsStopIt()) {
-                throw stoppedByItsAmounts(read.auction(), request, reading);
-            }
-            stored = store(read.auction(), request, reading);
-        } else if (!stored.planned().isClean()
-                && !stored.planned().onlyAmountsStopIt()
-                && timesSince(read.auction()).allMatch(it -> it.width().compareTo(Timing.LEEWAY) > 0)) {
+    Outcome send(Caller caller, Progress progress, Duration patience) {
+        prepare();
+        Reading reading = isDirect() ? readIfQuick(caller) : readWhole();
+        require(reading);
+        if (request instanceof Request.Again) {
+            requireCancellations();
+        }
+        List<TimeBounds> times = times();
+        if (!caller.goesAhead()) {
+            throw refusal("its caller no longer waited for it");
+        }
+        Stored stored = store(caller, reading, times);
+        if (!stored.planned().isClean() && stored.timing().wasUnsure()) {
             // A quicker reading may tell its order against another machine's word.
-            askTheTime(read.auction());
-            stored = store(read.auction(), request, reading);
+            askTheTime();
+            stored = store(
+                    caller,
+                    reading,
+                    Stream.concat(times.stream(), times().stream()).toList());
         }
         if (!stored.planned().isClean()) {
-            var _ = addressed.trader.stores.flush();
-            throw refusal(stored.planned(), reading);
+            throw stopped(caller, stored);
         }
         try {
-            return sendStored(stored, request, read);
+            caller.stored(stored.sealed().stream().map(word -> word.slot).toList());
+            return new Delivery(auction, request, stored, progress, patience).deliver();
         } catch (BookNotSet e) {
             throw e;
         } catch (RuntimeException e) {
@@ -141,399 +103,202 @@ final class Command {
         }
     }
 
-    /** With other amounts it would have gone before the read. To send it now would show validators that these pass a bound. */
-    private RuntimeException stoppedByItsAmounts(OwnAuction auction, Request request, Survey.Reading reading) {
-        Planner.Planned now = auction.trader.stores.look(() -> plan(auction, request, reading, caller));
-        var _ = auction.trader.stores.flush();
-        return now.isClean() ? nothingSent(false, STOPPED_BY_THE_PAST) : refusal(now, reading);
-    }
-
-    /** A read that a command gives up ends with its process, so the next try would get no further. */
-    private Survey.Reading awaitUnlessInOutage(Read read) {
-        OwnAuction auction = read.auction();
-        var _ = Survey.await(read.answer(), LONGER);
-        if (!read.answer().isDone() && lacksTime(auction)) {
-            askTheTime(auction);
-        }
-        return lacksTime(auction)
-                ? auction.survey.awaitIfItBrings(1, read.answer(), Survey.NO_LIMIT)
-                : Survey.await(read.answer());
-    }
-
-    /** Callers take an exception to mean that nothing has changed, so none may pass once the entries are stored. */
-    private static Outcome brokenOff(Stored stored, RuntimeException fault) {
-        Optional<String> why = Optional.of("it broke off after it was stored: "
-                + Objects.requireNonNullElse(fault.getMessage(), fault.toString()));
-        return stored.auction()
-                .look(view -> new Outcome(
-                        view.auction(),
-                        stored.planned().steps().stream()
-                                .map(step -> new Outcome.Row(
-                                        step,
-                                        Outcome.Verdict.UNCONFIRMED,
-                                        view.line(Verdicts.line(step))
-                                                .bid()
-                                                .map(bid -> bid.answering(step.reference(), true)),
-                                        why))
-                                .toList(),
-                        new Caveats(why, Optional.empty(), List.of(), List.of())));
-    }
-
-    private Outcome sendStored(Stored stored, Request request, Read read) {
-        if (stored.planned().together()) {
-            Moment sent = Moment.now();
-            Outcome outcome = new Committing(stored, progress, patience).deliver(request);
-            return stored.planned().dated() ? outcome : dateBook(stored, request, outcome, sent);
-        }
-        if (stored.sealed().stream().anyMatch(Word::isUntimed)) {
-            dateOnceRead(stored, read.answer());
-        }
-        Outcome outcome = deliver(Optional.of(request), stored);
-        if (!needsRenewal(stored, request, outcome)) {
-            return outcome;
-        }
-        return whyNotFollowed(request, stored.auction(), route(stored.auction(), request))
-                .map(why -> new Outcome(
-                        outcome.auction(), outcome.rows(), outcome.caveats().withAlert(why)))
-                .orElseGet(() -> giveAgain(stored.auction(), Renewal.pinned(request, outcome))
-                        .map(second -> Renewal.merged(request, outcome, second))
-                        .orElse(outcome));
-    }
-
-    /** Sends the folder's own last words that have no receipt or no date. It reads first only if it has to. */
-    void finish(OwnAuction auction) {
-        Survey.Reading reading = auction.canPlan() ? auction.survey.last() : Survey.await(auction.survey.start());
-        List<Word> undated = auction.undated();
-        if (!undated.isEmpty()) {
-            auction.finishBeforeTheClose();
-            reading = Survey.await(auction.survey.start(), brief(auction));
-            auction.date(undated, reading, caller);
-        }
-        sendUnfinished(auction, reading);
-        if (reading.shortfall().isPresent() && auction.undated().size() < undated.size()) {
-            sendUnfinished(auction, reading);
-        }
-    }
-
-    private void sendUnfinished(OwnAuction auction, Survey.Reading reading) {
-        if (auction.canPlan() && auction.info().stage() == Stage.OPEN) {
-            var _ = deliver(
-                    Optional.empty(), store(auction, false, () -> Planner.finishing(auction.setting(reading, caller))));
-        }
-    }
-
-    /** The read that came too late is the soonest that can date the words, and the close may not wait for another. */
-    private void dateOnceRead(Stored stored, CompletableFuture<Survey.Reading> late) {
-        OwnAuction auction = stored.auction();
-        auction.finishBeforeTheClose();
-        var _ = late.thenAcceptAsync(
-                reading -> {
-                    if (reading.shortfall().isEmpty()) {
-                        auction.date(stored.sealed(), reading, nobody);
-                        auction.sender.send(stored.toSend(), Progress.NONE, Duration.ZERO);
-                    }
-                },
-                Thread::startVirtualThread);
-    }
-
-    private Read read(OwnAuction addressed, Request request, boolean preview) {
-        OwnAuction auction = route(addressed, request);
-        requireOpen(auction, request);
+    private void prepare() {
+        requireOpen();
         if (request instanceof Request.Place(List<Wish> wishes)) {
             auction.expect(wishes);
         }
-        CompletableFuture<Survey.Reading> answer = auction.survey.start();
-        boolean hasBeenRead = auction.canPlan() && auction.hasBeenRead();
-        boolean mayGoUnread = isChange(request) || auction.survey.wasEverWhole() || waivesRead();
-        Survey.Reading reading = hasBeenRead && (preview || mayGoUnread)
-                ? Survey.await(answer, preview ? LONGER : brief(auction))
-                : Survey.await(answer);
-        if (!preview
-                && !answer.isDone()
-                && caller.given().uncounted(Moment.now()).compareTo(Timing.LEEWAY) > 0) {
-            // Only the read can show what was said while the machine slept, and the request's date would override that.
-            reading = awaitUnlessInOutage(new Read(auction, answer, reading));
-        } else if (!preview && !answer.isDone()) {
-            // A change by a folder that is a whole book behind would have to be checked against every book since.
-            reading = auction.survey.awaitIfItBrings(
-                    Shortcut.WORTH_IT, answer, left(auction).minus(NEAR_CLOSE));
-        }
-        if (!route(auction, request).equals(auction)) {
-            return read(addressed, request, preview);
-        }
-        requireReady(auction, request, reading);
-        whyNotFollowed(request, addressed, auction).ifPresent(why -> {
-            throw nothingSent(true, why);
-        });
-        return new Read(auction, answer, reading);
     }
 
-    /** A book that went without its date may yet lose to an earlier instruction. So it is confirmed only by a second giving. */
-    private Outcome dateBook(Stored first, Request book, Outcome undated, Moment sent) {
-        OwnAuction auction = first.auction();
-        Optional<Rank> rank = auction.look(
-                view -> undated.commit().flatMap(view.present().sets()::in).flatMap(Word::rank));
-        if (rank.isEmpty()) {
-            return undated;
-        }
-        long stampNs = rank.get().stampNs();
-        auction.stamp = Optional.of(new TimeBounds(sent, stampNs - sent.mostNsUntil(Moment.now()), stampNs));
+    private boolean isDirect() {
         try {
-            requireOpen(auction, book);
-            Caller found = caller.found(patience);
-            Stored second =
-                    found.is(Caller.Presence.WAITS) ? store(auction, book, auction.survey.last(), found) : first;
-            if (second.planned().dated() && second.planned().isClean()) {
-                // The first steps say what the trader changed.
-                boolean stood = undated.rows().stream().allMatch(row -> row.verdict() == Outcome.Verdict.DONE);
-                Stored told = new Stored(auction, (stood ? first : second).planned(), second.sealed(), second.commit());
-                return new Committing(told, Progress.NONE, patience).deliver(book);
-            }
-        } catch (ClusterException | UncheckedIOException _) {
-            // The first counts, so this must not say that the bids are as they were.
+            return (request instanceof Request.Book || request instanceof Request.Withdraw)
+                    && Planner.isDirect(request, auction.terms(), consent);
+        } catch (ClusterException e) {
+            throw notSent(e);
         }
-        Caveats caveats = undated.caveats().orInDoubt(Optional.of(LineView.UNTIMED));
-        return new Outcome(undated.auction(), undated.rows(), caveats, undated.commit());
     }
 
-    private static void askTheTime(OwnAuction auction) {
+    private Reading readWhole() {
+        return Survey.await(auction.survey.start(Depth.WHOLE));
+    }
+
+    private Reading readIfQuick(Caller caller) {
+        CompletableFuture<Reading> page = auction.survey.start(Depth.PAGE);
+        Reading reading = Survey.await(page, HEAD_START);
+        if (reading.isFinal()) {
+            return reading;
+        }
+        CompletableFuture<Reading> time = auction.survey.start(Depth.TIME);
+        CompletableFuture<Reading> first = page.thenCompose(it -> it.isFinal() ? page : time);
+        reading = Survey.await(first.applyToEither(time, it -> it));
+        if (!reading.isPartial()) {
+            return reading.isFinal()
+                    ? reading
+                    : Optional.of(Survey.await(page)).filter(Reading::isFinal).orElse(reading);
+        }
+        Reading late = Survey.await(page, isNearTheClose() ? Duration.ZERO : GRACE);
+        return late.isFinal() ? late : isPrompt(caller) ? reading : readWhole();
+    }
+
+    private static boolean isPrompt(Caller caller) {
+        Moment now = Moment.now();
+        return caller.given().until(now).compareTo(PROMPT) < 0
+                && caller.heldUp().plus(caller.given().uncounted(now)).compareTo(Timing.LEEWAY) < 0;
+    }
+
+    private boolean isNearTheClose() {
+        return auction.info().closeNs() - passedNs() < NEAR_CLOSE.toNanos();
+    }
+
+    private long passedNs() {
+        return auction.trader.client.clock().passedNs().orElse(0);
+    }
+
+    private List<TimeBounds> times() {
+        return auction.trader.client.clock().readings();
+    }
+
+    private void askTheTime() {
         var _ = auction.trader
                 .client
                 .clock()
                 .readNs()
                 .exceptionally(_ -> 0L)
-                .completeOnTimeout(0L, brief(auction).toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(0L, GRACE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 
-    private boolean lacksTime(OwnAuction auction) {
-        return timesSince(auction).findAny().isEmpty();
+    /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
+    private Stored store(Caller caller, Reading reading, List<TimeBounds> times) {
+        auction.sender.collect();
+        return auction.store.write(() -> {
+            Timing timing = timing(caller, reading, times);
+            Unsealed unsealed = auction.store.unsealed(auction);
+            // Only a change keeps to the lots that it names.
+            if (!isChange()) {
+                unsealed.seal();
+            }
+            Planner.Planned planned = plan(reading, timing);
+            if (!unsealed.isApartFrom(planned)) {
+                unsealed.seal();
+                planned = plan(reading, timing);
+            }
+            List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
+            if (planned.together() && !drafts.isEmpty()) {
+                Sealing.Book book = auction.trader
+                        .sealing(auction.id)
+                        .sealBook(drafts, auction.key(), auction.terms(), auction.trader.writeOnly);
+                List<Word> members =
+                        book.members().stream().map(auction.store::add).toList();
+                return new Stored(planned, timing, members, Optional.of(book.commit()));
+            }
+            List<Word> sealed = unsealed.add(drafts);
+            if (!isChange() || planned.spends()) {
+                unsealed.seal();
+            }
+            return new Stored(planned, timing, sealed, Optional.empty());
+        });
     }
 
-    private Stream<TimeBounds> timesSince(OwnAuction auction) {
-        return auction.trader.client.clock().readings().stream().filter(it -> it.isSince(caller.given()));
-    }
-
-    private boolean waivesRead() {
-        return consent.kinds().contains(Slip.Kind.UNREAD)
-                || consent.ids().stream().anyMatch(id -> id.startsWith(Slip.Kind.UNREAD.name()));
-    }
-
-    static Duration brief(OwnAuction auction) {
-        return left(auction).compareTo(NEAR_CLOSE) < 0 ? BRIEF_NEAR_CLOSE : BRIEF;
-    }
-
-    static Duration left(OwnAuction auction) {
-        return Duration.ofNanos(auction.info().closeNs()
-                - auction.trader.client.clock().runningNs().orElseGet(Times::nowNs));
-    }
-
-    private Stored store(OwnAuction auction, Request request, Survey.Reading reading) {
-        Caller found = caller.found(brief(auction));
-        if (found.is(Caller.Presence.GONE)) {
-            throw nothingSent(true, "its caller no longer waited for it");
-        } else if (found.is(Caller.Presence.AWAY) && reading.shortfall().isEmpty()) {
-            askTheTime(auction);
-        }
-        return store(auction, request, reading, found);
-    }
-
-    private Stored store(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
-        return store(auction, isChange(request), () -> plan(auction, request, reading, found));
+    private Timing timing(Caller caller, Reading reading, List<TimeBounds> times) {
+        return new Timing(caller, Moment.now(), times, auction.store.words()::readTimes, !reading.isPartial());
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
-    private Planner.Planned plan(OwnAuction auction, Request request, Survey.Reading reading, Caller found) {
-        Planner.Planned planned = Planner.plan(auction.setting(reading, found), request, consent, checksAmounts);
-        boolean missed = isChange(request)
+    private Planner.Planned plan(Reading reading, Timing timing) {
+        Planner.Planned planned = Planner.plan(auction.setting(reading, timing), request, consent);
+        boolean missed = isChange()
+                && timing.read()
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
-        return missed && auction.recall() ? plan(auction, request, reading, found) : planned;
+        return missed && auction.recall() ? plan(reading, timing) : planned;
     }
 
-    /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
-    private Stored store(OwnAuction auction, boolean isChange, Supplier<Planner.Planned> planner) {
-        auction.sender.collect();
-        return auction.store.write(() -> {
-            Unsealed unsealed = auction.store.unsealed(auction);
-            // Only a change keeps to the lots that it names.
-            if (!isChange) {
-                unsealed.seal();
-            }
-            Planner.Planned planned = planner.get();
-            if (!unsealed.isApartFrom(planned)) {
-                unsealed.seal();
-                planned = planner.get();
-            }
-            List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
-
-            if (planned.together() && !drafts.isEmpty()) {
-                Terms terms = auction.store.words().terms().orElseThrow();
-                Sealing.Book book = auction.trader
-                        .sealing(auction.id)
-                        .sealBook(drafts, auction.key(), terms, auction.trader.writeOnly);
-                return new Stored(
-                        auction,
-                        planned,
-                        book.members().stream().map(auction.store::add).toList(),
-                        Optional.of(book.commit()));
-            }
-            List<Word> sealed = unsealed.add(drafts);
-            if (!isChange || planned.spends()) {
-                unsealed.seal();
-            }
-            return new Stored(auction, planned, sealed, Optional.empty());
-        });
-    }
-
-    private Survey.Reading sendAndRead(OwnAuction auction, List<Word> words) {
-        auction.sender.send(words, progress, patience);
-        CompletableFuture<Survey.Reading> answer = auction.survey.start();
-        // An answer shows that validators are there, and then a true word is worth the wait.
-        boolean answered = auction.look(
-                _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
-        return answered ? Survey.awaitOnAnyLine(answer, patience) : Survey.await(answer, BRIEF);
-    }
-
-    private Outcome deliver(Optional<Request> request, Stored stored) {
-        OwnAuction auction = stored.auction();
-        List<Word> sent = stored.toSend();
-        Survey.Reading first = sendAndRead(auction, sent);
-        List<Word> dated = sent;
-        if (Stream.concat(stored.sealed().stream(), stored.planned().resends().stream())
-                .anyMatch(Word::isUntimed)) {
-            if (first.shortfall().isEmpty() && stored.lastSeals().stream().anyMatch(Word::isUntimed)) {
-                auction.date(stored.lastSeals(), first, caller.found(patience));
-            }
-            dated = stored.toSend();
-        }
-        Survey.Reading reading = dated.equals(sent) ? first : sendAndRead(auction, dated);
-        Outcome outcome = judge(request, stored, reading);
-        if (reading.shortfall().isPresent()
-                || outcome.rows().stream().noneMatch(row -> row.verdict() == Outcome.Verdict.UNCONFIRMED)
-                || auction.look(view -> stored.laterOwnWords(view).findAny().isEmpty())) {
-            return outcome;
-        }
-        // Another thread's later word is on its way, or has just arrived. Its receipt settles this one too.
-        if (!auction.look(stored::laterOwnWordsToSend).isEmpty()) {
-            auction.sender.send(
-                    auction.store.write(() -> stored.laterOwnWordsToSend(auction.view())), Progress.NONE, patience);
-        }
-        return judge(request, stored, reading);
-    }
-
-    private Outcome judge(Optional<Request> request, Stored stored, Survey.Reading reading) {
-        OwnAuction auction = stored.auction();
-        auction.sender.collect();
-        List<String> unwritten = auction.trader.stores.flush();
-        return auction.look(view -> {
-            Verdicts verdicts = new Verdicts(
-                    request,
-                    stored.planned(),
-                    stored.sealed(),
-                    view,
-                    reading.doubt(),
-                    auction.trader.client.clock().strays());
-
-            Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten);
-
-            return new Outcome(view.auction(), verdicts.rows(), caveats.orInDoubt(verdicts.unconfirmedBeside()));
-        });
-    }
-
-    /** Whether it was sealed for a key or a listing that has since proved to be out of use. */
-    private static boolean needsRenewal(Stored stored, Request request, Outcome outcome) {
-        OwnAuction auction = stored.auction();
-        return outcome.caveats().doubt().isEmpty()
-                && (outcome.rows().isEmpty()
-                        || outcome.rows().stream().anyMatch(row -> row.verdict() != Outcome.Verdict.DONE))
-                && route(auction, request).info().stage() == Stage.OPEN
-                && auction.look(view -> Stream.concat(
-                                stored.sealed().stream(),
-                                stored.planned().resends().stream().filter(view::isVoid))
-                        .anyMatch(word -> !view.counts(word)));
-    }
-
-    /** Gives a request once more, dated when it was first given. It is empty if nothing could be sent. */
-    private Optional<Outcome> giveAgain(OwnAuction addressed, Request request) {
-        checksAmounts = !isChange(request);
-        try {
-            Read read = read(addressed, request, false);
-            Stored stored = store(read.auction(), request, read.soFar());
-            return Optional.of(stored)
-                    .filter(it -> it.planned().isClean())
-                    .map(it -> deliver(Optional.of(request), it));
-        } catch (ClusterException | IllegalArgumentException | UncheckedIOException _) {
-            // The first entries are stored, and their verdicts say that they are not confirmed.
-            return Optional.empty();
-        }
-    }
-
-    /** A change goes to the listing that has taken a cancelled one's place, where it is the bid's last word. */
-    private static OwnAuction route(OwnAuction auction, Request request) {
-        return isChange(request) ? auction.present() : auction;
-    }
-
-    /** The exchange could otherwise have an amount opened sooner, or shown to more, than its trader had agreed to. */
-    private static Optional<String> whyNotFollowed(Request request, OwnAuction addressed, OwnAuction successor) {
-        if (!(request instanceof Request.Replace) || successor.equals(addressed)) {
-            return Optional.empty();
-        }
-        boolean closesEarlier = closeNs(successor) < closeNs(addressed);
-        return Optional.of("%s has been listed again, and now %s: if you accept that, give this in the new listing"
-                        .formatted(successor.info().name(), closesEarlier ? "closes earlier" : "publishes its bids"))
-                .filter(_ -> closesEarlier || (addressed.isConfidential() && !successor.isConfidential()));
-    }
-
-    /** The id hashes the terms, but an ended listing's close is only the validators' word. */
-    private static long closeNs(OwnAuction auction) {
-        return auction.trader
-                .stores
-                .look(() -> auction.store.words().terms())
-                .map(terms -> terms.listing().closeNs())
-                .orElseGet(() -> auction.info().closeNs());
-    }
-
-    private static boolean isChange(Request request) {
+    private boolean isChange() {
         return request instanceof Request.Replace || request instanceof Request.Withdraw;
     }
 
-    private static void requireOpen(OwnAuction auction, Request request) {
+    /**
+     * What the folder alone finds wrong may no longer be so. The request stops all the same, since sending it only now would show
+     * validators that its amounts pass a bound.
+     */
+    private RuntimeException stopped(Caller caller, Stored stored) {
+        Planner.Planned planned = stored.planned();
+        if (!stored.timing().read()) {
+            Reading reading = readWhole();
+            require(reading);
+            planned = auction.trader.stores.look(() -> plan(reading, timing(caller, reading, times())));
+        }
+        var _ = auction.trader.stores.flush();
+        return planned.isClean()
+                ? refusal("the folder was out of date, and what it knew did not allow this. It does now: give it again")
+                : new NothingSent(planned.mistakes(), planned.unallowed());
+    }
+
+    /** Callers take an exception to mean that nothing has changed, so none may pass once the entries are stored. */
+    private Outcome brokenOff(Stored stored, RuntimeException fault) {
+        Optional<String> why = Optional.of("it broke off after it was stored: "
+                + Objects.requireNonNullElse(fault.getMessage(), fault.toString()));
+        return auction.look(view -> new Outcome(
+                view.auction(),
+                stored.planned().steps().stream()
+                        .map(step -> new Outcome.Row(
+                                step,
+                                Outcome.Verdict.UNCONFIRMED,
+                                view.line(Verdicts.line(step)).bid().map(bid -> bid.answering(step.reference(), true)),
+                                why))
+                        .toList(),
+                new Caveats(why, Optional.empty(), List.of(), List.of())));
+    }
+
+    /** Seven liars could pass off a settled auction as a cancelled listing, and the copies would then carry its public amounts. */
+    private void requireCancellations() {
+        try {
+            var _ = Futures.await(Futures.all(auction.trader.catalogue.lineage(auction.id).stream()
+                    .filter(listing -> !listing.id().equals(auction.id))
+                    .map(auction.trader.client.reader()::cancellation)
+                    .toList()));
+        } catch (ClusterException e) {
+            throw notSent(e);
+        }
+    }
+
+    private void require(Reading reading) {
+        requireOpen();
+        if (reading.shortfall().isPresent()) {
+            var _ = auction.trader.stores.flush();
+            throw notSent(reading.shortfall().get());
+        } else if (passedNs() >= auction.info().closeNs()) {
+            throw closed();
+        } else if (auction.isOld()) {
+            throw refusal(auction.info().name() + " was listed before 4.0.0, and takes no more entries");
+        }
+    }
+
+    private void requireOpen() {
         AuctionInfo info = auction.info();
-        if (info.stage() != Stage.OPEN && !(info.stage() == Stage.CANCELLED && isChange(request))) {
-            throw new ClusterException(
-                    true,
-                    info.name()
-                            + info.reason()
-                                    .map(reason -> " was cancelled: " + reason)
-                                    .orElse(" has closed. Bids given before may count: 'gavel bid list' shows them"));
+        if (info.stage() == Stage.CANCELLED) {
+            throw refusal(
+                    "%s was cancelled%s. If it is listed again, place or withdraw there what you want to change, and then run 'gavel bid again'"
+                            .formatted(
+                                    info.name(),
+                                    info.reason().map(reason -> ": " + reason).orElse("")));
+        } else if (info.stage() != Stage.OPEN) {
+            throw closed();
         }
     }
 
-    private static void requireReady(OwnAuction auction, Request request, Survey.Reading reading) {
-        requireOpen(auction, request);
-        reading.shortfall().filter(it -> it.isRefusal() || !auction.canPlan()).ifPresent(shortfall -> {
-            throw nothingSent(shortfall.isRefusal(), shortfall.getMessage());
-        });
-        if (auction.isOld()) {
-            throw nothingSent(true, auction.info().name() + " was listed before 4.0.0, and takes no more entries");
-        }
+    private ClusterException closed() {
+        return new ClusterException(
+                true, auction.info().name() + " has closed. Bids given before may count: 'gavel bid list' shows them");
     }
 
-    /** What the folder alone finds wrong may be right, so that is the cluster's trouble and not the trader's. */
-    private static RuntimeException refusal(Planner.Planned planned, Survey.Reading reading) {
-        boolean onlyUnread = planned.unallowed().stream().allMatch(slip -> slip.kind() == Slip.Kind.UNREAD);
-        if (reading.doubt().isEmpty() || (planned.mistakes().isEmpty() && !onlyUnread)) {
-            return new NothingSent(planned.mistakes(), planned.unallowed());
-        }
-        return nothingSent(
-                false,
-                planned.mistakes().isEmpty()
-                        ? planned.unallowed().getFirst().message()
-                        : Mistakes.describe(reading.doubt().get() + ". By what the folder knows", planned.mistakes()));
+    private static ClusterException notSent(ClusterException shortfall) {
+        return shortfall.isRefusal() ? refusal(String.valueOf(shortfall.getMessage())) : new NotSent(shortfall);
     }
 
-    private static ClusterException nothingSent(boolean refusal, @Nullable String why) {
-        return new ClusterException(refusal, "nothing was sent or stored: " + why);
+    private static ClusterException refusal(String why) {
+        return new ClusterException(true, "nothing was sent or stored: " + why);
     }
 }

@@ -3,15 +3,17 @@ package gavel.client.trader;
 import gavel.protocol.file.DurableFiles;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;
-import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +49,7 @@ final class Journal {
     private byte[] checksum = new byte[0];
     private State lastRead = new State(0, 0);
     private volatile boolean damaged;
+    private volatile Optional<String> unreadable = Optional.empty();
 
     Journal(Path path) {
         this.path = path;
@@ -59,6 +62,11 @@ final class Journal {
     /** Whether a part that was once written whole could not be read. */
     boolean isDamaged() {
         return damaged;
+    }
+
+    /** Why the last try to read it failed, if it did. */
+    Optional<String> unreadable() {
+        return unreadable;
     }
 
     synchronized Fact.Position position() {
@@ -90,22 +98,29 @@ final class Journal {
 
     /** @param onReplaced is run if the file no longer has what was last read from it */
     synchronized List<Fact> unread(Runnable onReplaced) {
-        File attributes = path.toFile();
-        State now = new State(attributes.length(), attributes.lastModified());
-        if (now.equals(lastRead) || !attributes.isFile()) {
-            return List.of();
-        }
-        lastRead = now;
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            long length = file.length();
-            if (!has(file, position())) {
-                onReplaced.run();
-                end = 0;
-                checksum = new byte[0];
+        unreadable = Optional.empty();
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            State now =
+                    new State(attributes.size(), attributes.lastModifiedTime().toMillis());
+            if (now.equals(lastRead) || !attributes.isRegularFile()) {
+                return List.of();
             }
-            return frames(read(file, end, length));
-        } catch (IOException _) {
-            damaged = true;
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+                if (!has(file, position())) {
+                    onReplaced.run();
+                    end = 0;
+                    checksum = new byte[0];
+                }
+                byte[] bytes = read(file, end, file.length());
+                lastRead = now;
+                return frames(bytes);
+            }
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            unreadable = Optional.of(
+                    e instanceof AccessDeniedException ? "permission denied" : String.valueOf(e.getMessage()));
             return List.of();
         }
     }
@@ -114,7 +129,7 @@ final class Journal {
     List<Fact> reread() {
         Journal whole = new Journal(path);
         List<Fact> facts = whole.unread();
-        if (whole.damaged) {
+        if (whole.damaged || whole.unreadable.isPresent()) {
             damaged = true;
         }
         return facts;

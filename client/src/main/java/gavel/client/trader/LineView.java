@@ -161,12 +161,8 @@ final class LineView {
                         .isPresent();
     }
 
-    /** A bid that was ended from another line keeps the first entry that did so, though that has been sealed again there. */
     private boolean lacksDate(Word word) {
-        return word.isUntimed()
-                && (word.source().equals(word)
-                        || Instruction.sealsOf(view, word.source()).stream()
-                                .noneMatch(seal -> !seal.isUntimed() && seal.isProven()));
+        return word.isUntimed();
     }
 
     /** The highest bid that stands if just the right entries in doubt arrive. */
@@ -382,7 +378,7 @@ final class LineView {
     }
 
     private Optional<String> remark(Word word, State state) {
-        Optional<String> unordered = new Unordered(view).warning(this, word);
+
         if (state == State.UNCONFIRMED && isUntimed() && firm.equals(top())) {
             return Optional.of(UNTIMED);
         } else if (state == State.UNCONFIRMED && mayNotOpen(word)) {
@@ -391,8 +387,7 @@ final class LineView {
             return Optional.of("the folder has not read the new listing, where it may have been placed again");
         } else if (hasUnsharedChange() && shown().equals(Optional.of(word))) {
             return Optional.of(UNSHARED);
-        } else if ((state == State.ACKNOWLEDGED || state == State.WAITING) && unordered.isPresent()) {
-            return unordered;
+
         } else if (state == State.ACKNOWLEDGED && word.exceedsItsDeposit()) {
             return Optional.of(UNCOVERED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {

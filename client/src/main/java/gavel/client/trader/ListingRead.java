@@ -23,27 +23,29 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * One read of the account's entries in one listing, into its store.
- *
- * @param onPage as in {@link Extent}
- */
-record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
+/** One read of the account's entries in one listing, into its store. */
+record ListingRead(Trader trader, AuctionInfo auction) {
+
+    /** Why a read of {@link Survey.Depth#PAGE one page} gave up. */
+    static final class FarBehind extends ClusterException {
+
+        private static final long serialVersionUID = 1;
+
+        FarBehind() {
+            super(false, "the folder is far behind, and has not read all of the account's entries");
+        }
+    }
+
     /** A read that has stalled gives up far sooner by itself. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Omission SINGLES = Omission.below(Revision.MOST, IntStream.empty());
 
-    ListingRead(Trader trader, AuctionInfo auction) {
-        this(trader, auction, _ -> {});
-    }
-
     /** Returns why a quorum has not shown everything, if it has not. */
-    Optional<ClusterException> read(Progress progress) {
+    Optional<ClusterException> read(Survey.Depth depth, Progress progress) {
 
         readBackWithNewKeys();
         boolean complete = trader.stores.look(this::lacksNothing);
@@ -56,8 +58,8 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         try {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
             var _ = trader.keys.withAny(
-                    key -> conclude(search(key, terms, progress)).complete());
-            if (!auction.hasEnded() && !trader.focus.isNarrow(auction.id())) {
+                    key -> conclude(search(key, depth, terms, progress)).complete());
+            if (!auction.hasEnded()) {
                 lookUp(SINGLES, progress);
             }
             return Optional.empty();
@@ -146,20 +148,18 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     }
 
     /** Keeps what it finds. If much is unknown, it first reads all but the members of sets, to see which books it can skip. */
-    private FoundEntries search(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
+    private FoundEntries search(SigningKey key, Survey.Depth depth, CompletableFuture<Terms> terms, Progress progress) {
         long since = skipping(Skipping::below);
         if (since > 0) {
             return search(key, since, terms, progress);
         }
-        if (!trader.focus.isNarrow(auction.id())) {
-            FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW, onPage));
-            if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
-                return keep(few, terms);
-            }
+        FoundEntries few = entries(key, new Extent(Omission.NONE, Skipping.FEW));
+        if (few.shortfall().isEmpty() || few.entries().count() < Skipping.FEW) {
+            return keep(few, terms);
+        } else if (depth == Survey.Depth.PAGE) {
+            throw new FarBehind();
         }
-        return new NarrowRead(this, key, terms, progress)
-                .search()
-                .orElseGet(() -> searchFromLastBook(key, terms, progress));
+        return searchFromLastBook(key, terms, progress);
     }
 
     private FoundEntries searchFromLastBook(SigningKey key, CompletableFuture<Terms> terms, Progress progress) {
@@ -176,14 +176,14 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
 
     /** Empty unless a quorum has shown all, and that is fewer unknown entries than this. */
     Optional<FoundEntries> keepIfUnder(int most, SigningKey key, Omission omission, CompletableFuture<Terms> terms) {
-        return Optional.of(entries(key, new Extent(omission, most, onPage)))
+        return Optional.of(entries(key, new Extent(omission, most)))
                 .filter(found -> found.shortfall().isEmpty() && found.entries().count() < most)
                 .map(found -> keep(found, terms));
     }
 
     /** Throws unless a quorum has shown all. */
     FoundEntries keepAll(SigningKey key, Omission omission, CompletableFuture<Terms> terms) {
-        return keep(entries(key, new Extent(omission, Integer.MAX_VALUE, onPage)), terms)
+        return keep(entries(key, new Extent(omission, Integer.MAX_VALUE)), terms)
                 .complete();
     }
 
@@ -202,7 +202,7 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
         return next == since ? found : search(key, next, terms, progress);
     }
 
-    private <T> T skipping(Function<Skipping, T> question) {
+    <T> T skipping(Function<Skipping, T> question) {
         return trader.stores.look(() -> question.apply(store().words().skipping()));
     }
 
@@ -230,7 +230,7 @@ record ListingRead(Trader trader, AuctionInfo auction, IntConsumer onPage) {
     }
 
     /** Notes that the listing has been read, if it has. */
-    private FoundEntries conclude(FoundEntries found) {
+    FoundEntries conclude(FoundEntries found) {
         List<Fact> facts = new ArrayList<>();
         int unshown = found.hasLines() ? 0 : found.entries().count();
         if (found.timeNs().isPresent()) {

@@ -44,7 +44,7 @@ public record Means(Optional<Money> free, Optional<Money> exposure, Optional<Mon
     }
 
     private static Part read(OwnAuction auction) {
-        Survey.Reading reading = Survey.await(auction.survey.start());
+        Survey.Reading reading = Survey.await(auction.survey.start(Survey.Depth.WHOLE));
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
         return auction.look(view -> new Part(

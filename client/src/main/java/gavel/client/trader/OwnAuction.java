@@ -1,32 +1,22 @@
 package gavel.client.trader;
 
 import gavel.client.ClusterException;
-import gavel.client.Moment;
-import gavel.client.Slew;
-import gavel.client.TimeBounds;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.KeySecrets;
-import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
-import java.io.UncheckedIOException;
-import java.math.BigInteger;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What one trader has to do with one listing. The methods that give a view or a setting are for use inside a look. */
 final class OwnAuction {
-    private static final List<Duration> LAST_TRIES =
-            List.of(Command.NEAR_CLOSE, Duration.ofSeconds(3), Duration.ofSeconds(2), Duration.ofSeconds(1));
 
     final Trader trader;
     final Digest id;
@@ -34,15 +24,10 @@ final class OwnAuction {
     final Sender sender;
     final Survey survey;
 
-    /** The time by a book's receipt, for a request that has had no other. */
-    volatile Optional<TimeBounds> stamp = Optional.empty();
-
     final SweptBooks sweptBooks = new SweptBooks(this);
 
-    private final AtomicBoolean finishesBeforeTheClose = new AtomicBoolean();
-
-    /** Whether the folder has the listing's terms, and has read that it has lines. Thousands of callers may ask at once. */
-    private volatile boolean isKnown;
+    /** Thousands of callers may ask at once, and need not take turns for it. */
+    private volatile Optional<Terms> terms = Optional.empty();
 
     OwnAuction(Trader trader, Digest id) {
         this.trader = trader;
@@ -54,11 +39,6 @@ final class OwnAuction {
 
     AuctionInfo info() {
         return trader.catalogue.auction(id);
-    }
-
-    /** The listing that has taken this one's place, or else this one. */
-    OwnAuction present() {
-        return trader.auction(trader.catalogue.present(id).id());
     }
 
     <T> T look(Function<View, T> work) {
@@ -112,36 +92,29 @@ final class OwnAuction {
         });
     }
 
-    /** Whether the folder knows enough to plan without a read. */
-    boolean canPlan() {
-        return (isKnown || trader.stores.look(() -> store.words().terms().isPresent()))
-                && (admission().isPresent() || info().stage() == Stage.CANCELLED);
-    }
-
     /** Whether any process has read a quorum into the folder. */
-    boolean hasBeenRead() {
-        return isKnown
-                || trader.stores.look(() -> {
-                    Words words = store.words();
-                    isKnown = words.lastRead().isPresent() && words.terms().isPresent() && !words.isOld();
-                    return words.lastRead().isPresent();
-                });
+    boolean canPlanByTheFolder() {
+        return admission().isPresent()
+                && trader.stores.look(() -> store.words().lastRead().isPresent()
+                        && store.words().terms().isPresent());
     }
 
-    boolean isConfidential() {
-        return trader.stores.look(() -> store.words().isConfidential());
+    /** From the folder if it has them. */
+    Terms terms() {
+        if (terms.isEmpty()) {
+            terms = Optional.of(new ListingRead(trader, info()).terms());
+        }
+        return terms.orElseThrow();
     }
 
     /** Whether it was listed before 4.0.0. */
     boolean isOld() {
-        return !isKnown && trader.stores.look(() -> store.words().isOld());
+        return trader.stores.look(() -> store.words().isOld());
     }
 
-    /** The key to seal with. A change that is kept for a cancelled listing has the key of its bid. */
+    /** The one that the listing takes. */
     SigningKey key() {
-        if (info().stage() == Stage.CANCELLED) {
-            return view().key().flatMap(trader.keys::find).orElseGet(trader.keys::likeliest);
-        }
+
         VerifyingKey taken = admission()
                 .orElseThrow(() -> new ClusterException(
                         true,
@@ -160,7 +133,7 @@ final class OwnAuction {
         return key;
     }
 
-    Setting setting(Survey.Reading reading, Caller caller) {
+    Setting setting(Survey.Reading reading, Timing timing) {
         View view = view();
         return new Setting(
                 view,
@@ -168,62 +141,16 @@ final class OwnAuction {
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
                 funds(reading, Optional.of(id)),
-                timing(view, reading, caller),
-                reading.doubt()
-                        .filter(_ -> !survey.wasEverWhole())
-                        .map(why -> "the account's bids could not be read, so a new one may double one of them: " + why)
-                        .or(() -> unreadListing(view)),
+                timing,
                 unreadEarlier(view),
                 unreadExposure(),
                 trader.writeOnly);
     }
 
-    /** The folder's words that wait for a read. */
-    List<Word> undated() {
-        return look(
-                view -> view.untimed().filter(word -> Dating.isDue(view, word)).toList());
-    }
-
-    /** Those too for which a read is not sure to do anything. */
-    List<Word> untimed() {
-        return look(view -> VoidChange.withUntimed(view).toList());
-    }
-
-    /**
-     * Stores what {@link Dating} makes of the words, each in its own listing, and sends nothing.
-     *
-     * @param reading of a read that began after they were given
-     */
-    void date(List<Word> words, Survey.Reading reading, Caller caller) {
-        // A listing that has a successor does not show all that has been said.
-        try {
-            for (int left = untimed().size(); left > 0 && present().equals(this); left--) {
-                Optional<Words> listing = look(view -> drafts(view, words, reading, caller).stream()
-                        .findFirst()
-                        .map(Draft::listing));
-                if (listing.isEmpty()
-                        || date(listing.get(), words, reading, caller).isEmpty()) {
-                    return;
-                }
-            }
-        } catch (UncheckedIOException _) {
-            // The words stay undated, and so unconfirmed. Throwing would say that they were never stored.
-        }
-    }
-
-    /** From now on, undated words get more tries before the close. */
-    void finishBeforeTheClose() {
-        if (!finishesBeforeTheClose.getAndSet(true)) {
-            for (Duration left : LAST_TRIES) {
-                trader.client.clock().at(info().closeNs() - left.toNanos(), () -> new Bids(this).resend(Progress.NONE));
-            }
-        }
-    }
-
     /** Call {@link Stores#flush} first, outside the look, for the notes. */
     Caveats caveats(View view, Survey.Reading reading, List<String> moreAlerts, List<String> unwritten) {
         Funds funds = funds(reading, Optional.empty());
-        Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded() && !trader.focus.isNarrow());
+        Optional<Money> excess = funds.excess().filter(_ -> !info().hasEnded() && !reading.isPartial());
         List<String> alerts = new ArrayList<>(moreAlerts);
         excess.map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft)
                 .ifPresent(alerts::add);
@@ -236,6 +163,7 @@ final class OwnAuction {
         if (view.isOpen() && view.present().all().isEmpty() && hasOldBids()) {
             alerts.add("the bids in the cancelled listing from before 4.0.0 are not carried over: send them anew");
         }
+        stores(view).flatMap(it -> it.unreadable().stream()).forEach(alerts::add);
         List<String> notes = new ArrayList<>(unwritten);
         if (view.present().unshown() > 0) {
             (info().hasEnded() ? notes : alerts)
@@ -243,7 +171,10 @@ final class OwnAuction {
                             .formatted(view.present().unshown()));
         }
         damage(view).forEach(notes::add);
-        trader.focus.note(id).ifPresent(notes::add);
+        if (reading.isPartial()) {
+            notes.add(
+                    "the folder is far behind, so it has read only what bears on this command, and has not checked the funds against your other bids");
+        }
         view.uncommitted(_ -> moreAlerts.isEmpty()).ifPresent(notes::add);
         if (view.isOpen() && reading.shortfall().isEmpty()) {
             unreadListing(view).ifPresent(notes::add);
@@ -262,47 +193,6 @@ final class OwnAuction {
                 .map(held -> Funds.capped(held.cents()));
     }
 
-    private List<Word> date(Words listing, List<Word> words, Survey.Reading reading, Caller caller) {
-        Stores.Store home = trader.stores.of(listing.auction());
-        return home.write(() -> {
-            View view = view();
-            List<Draft> drafts = drafts(view, words, reading, caller).stream()
-                    .filter(draft -> draft.listing().equals(listing))
-                    .toList();
-            return view.key().flatMap(trader.keys::find).stream()
-                    .flatMap(key -> trader
-                            .sealing(listing.auction())
-                            .seal(
-                                    drafts,
-                                    key,
-                                    trader.keys.all(),
-                                    listing.terms().orElseThrow(),
-                                    trader.writeOnly)
-                            .stream())
-                    .map(home::add)
-                    .toList();
-        });
-    }
-
-    private List<Draft> drafts(View view, List<Word> words, Survey.Reading reading, Caller caller) {
-        return new Dating(view, timing(view, reading, caller), centsBesideDeposits()).next(words);
-    }
-
-    private Timing timing(View view, Survey.Reading reading, Caller caller) {
-
-        List<TimeBounds> readings = Stream.concat(
-                        trader.client.clock().readings().stream(),
-                        stamp.filter(it -> it.isSince(caller.given())).stream())
-                .toList();
-        return new Timing(
-                caller,
-                Moment.now(),
-                readings,
-                () -> view.listings().stream().flatMap(Words::readTimes),
-                reading.shortfall().isEmpty(),
-                () -> Slew.ns());
-    }
-
     private boolean hasOldBids() {
         return trader.catalogue.lineage(id).stream()
                 .filter(listing -> !listing.id().equals(id))
@@ -312,14 +202,6 @@ final class OwnAuction {
 
     private Funds funds(Survey.Reading reading, Optional<Digest> wanted) {
         return Funds.of(trader.catalogue.admitted().admissions(), this::words, wanted, reading.unseen());
-    }
-
-    /** It leaves out exposures, which follow from amounts. */
-    private BigInteger centsBesideDeposits() {
-        List<AccountInfo.Admission> withDeposits = trader.catalogue.admitted().admissions().stream()
-                .filter(it -> !words(it.auction()).hasLimit())
-                .toList();
-        return Funds.of(withDeposits, this::words, Optional.empty(), Money.ZERO).freeCents();
     }
 
     private Words words(Digest auction) {
@@ -341,7 +223,9 @@ final class OwnAuction {
     }
 
     private Optional<String> unreadEarlier(View view) {
-        return unreadListing(view).or(() -> damage(view).findFirst());
+        return unreadListing(view)
+                .or(() -> Stream.concat(damage(view), stores(view).flatMap(it -> it.unreadable().stream()))
+                        .findFirst());
     }
 
     private static Optional<String> unreadListing(View view) {
@@ -354,7 +238,11 @@ final class OwnAuction {
     }
 
     private Stream<String> damage(View view) {
-        return view.listings().stream().flatMap(words -> trader.stores.of(words.auction()).damage().stream());
+        return stores(view).flatMap(it -> it.damage().stream());
+    }
+
+    Stream<Stores.Store> stores(View view) {
+        return view.listings().stream().map(words -> trader.stores.of(words.auction()));
     }
 
     private Optional<AccountInfo.Admission> admission() {

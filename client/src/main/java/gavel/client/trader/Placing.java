@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.trader.Origin.Reach;
+import gavel.client.legacy.Undated.Reach;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Money;
@@ -301,7 +301,7 @@ final class Placing {
                         check.obstacle()
                                 .get()
                                 .in(why -> where.apply((stands ? "" : "this bid has been replaced, and ") + why)));
-            } else if (stands && top.isUntimed() && !Dating.isDue(view, top)) {
+            } else if (stands && top.isUntimed()) {
                 planner.say(
                         line,
                         top.amount,

@@ -1,7 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.trader.Origin.Reach;
-import gavel.client.trader.Origin.Unread;
+import gavel.client.legacy.Undated.Reach;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.Listing;
@@ -143,11 +142,20 @@ final class Planner {
         return planner.planned();
     }
 
-    /** What finishes the folder's own last words. It has no steps, and makes no new revision. */
-    static Planned finishing(Setting setting) {
-        Planner planner = new Planner(setting, Consent.NONE, false, false);
-        new Carrying(planner).unfinished(planner.view.listings(), _ -> true);
-        return planner.planned();
+    /** Whether the request seals the same entries whatever a read shows. */
+    static boolean isDirect(Request request, Terms terms, Consent consent) {
+        return consent.shown().isEmpty()
+                && (request instanceof Request.Book
+                        || (request instanceof Request.Withdraw(List<BidName> names)
+                                && names.stream()
+                                        .allMatch(name -> name.reference().isEmpty()
+                                                && name.amount().isEmpty()
+                                                && name.quantity().isEmpty()
+                                                && !name.unreferenced()
+                                                && (name.lot().isEmpty()
+                                                        ? terms.lot(name.which())
+                                                                .isPresent()
+                                                        : name.which().isEmpty()))));
     }
 
     void add(Step step) {
@@ -208,18 +216,13 @@ final class Planner {
                     "the bid on %s was changed, and it cannot be told whether before this or after, since this was held up or the machine slept: give it again if you still mean it"
                             .formatted(line.id().lot()));
         }
-        Scope scope = scope(line, ofItsBid, reach);
+        Scope scope = reach == Reach.ITS_LOT ? Scope.SWEEP : Scope.LINE;
         boolean isByMark = view.hasMarks()
                 && amount.isEmpty()
                 && mark != Entries.NO_MARK
                 && scope.equals(Scope.LINE)
                 && ofItsBid.filter(bid -> timing.read() && line.goesWith(bid)).isEmpty();
-        boolean isSure = timing.read() || reach == Reach.ITS_LINE || reach == Reach.ITS_LOT;
-        Optional<Unread> unread =
-                isSure && timing.isDated() ? Optional.empty() : Optional.of(timing.unread(reach, isSure ? 0 : twins));
-        Revision least = isSure || isByMark || scope instanceof Scope.Conditional
-                ? timing.revision()
-                : undated(line.id().line());
+        Revision least = timing.revision();
         Revision revision = above(byOrder.getOrDefault(Timing.Order.EARLIER, List.of()).stream(), least);
         said.add(line.id());
         if (!view.hasMarks()
@@ -237,38 +240,9 @@ final class Planner {
                         amount,
                         deposit,
                         reference,
-                        new Origin(timing.given(), unread),
+                        timing.origin(),
                         isByMark ? Scope.byMark(revision) : scope,
                         Optional.empty()));
-    }
-
-    /** It is below every date. Numbered lines differ in it, since a mark ends only a bid with a lower revision. */
-    private static Revision undated(Line line) {
-        return new Revision(Revision.LEAST + (line.number().orElse(1) - 1) % Revision.LEAST);
-    }
-
-    /** A change with no read takes its earliest date at once, and leaves it to the tally whether its bid is still there. */
-    private Scope scope(LineView line, Optional<Word> ofItsBid, Reach reach) {
-        Timing timing = setting.timing();
-        if (reach == Reach.ITS_LOT || reach == Reach.ITS_LINE || timing.read()) {
-            return reach == Reach.ITS_LOT ? Scope.SWEEP : Scope.LINE;
-        }
-        Scope below = Stream.concat(line.top().stream(), ofItsBid.stream())
-                .filter(word -> word.mayLapse() || word.isUntimed())
-                .map(Word::scope)
-                .findFirst()
-                .orElse(Scope.LINE);
-        if (below instanceof Scope.Conditional unchecked) {
-            return new Scope.Conditional(unchecked.seen(), unchecked.isSuccessor() || reach == Reach.NOTHING);
-        }
-        long seen = line.highest().map(word -> word.precedence.revision()).orElse(0L);
-        // A bid that lacks its date may yet rise above a sweep, and its change must then rise with it.
-        return reach != Reach.NOTHING
-                        && line.top().filter(Word::isUntimed).isEmpty()
-                        && timing.timed()
-                        && seen < Revision.MOST
-                ? new Scope.Conditional(seen, false)
-                : Scope.LINE;
     }
 
     /**
@@ -426,7 +400,7 @@ final class Planner {
                 .ifPresent(slips::add);
         telling(wish.lot(), wish.ask(), deposit, problem -> wish.mistake("deposit", problem))
                 .ifPresent(slips::add);
-        setting.unread().filter(_ -> !together).ifPresent(why -> slips.add(slip(Slip.Kind.UNREAD, "present", why)));
+
         return slips;
     }
 
@@ -566,7 +540,7 @@ final class Planner {
                 said,
                 expected,
                 together,
-                setting.timing().isDated(),
+                true,
                 spends,
                 exposure,
                 mistakes.stream().allMatch(mistake -> mistake.kind() == Mistake.Kind.OF_AMOUNTS)

@@ -45,11 +45,7 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     record Book(List<Fact.Sealed> members, Entries commit) {}
 
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        return seal(drafts, key, List.of(key), terms, writeOnly);
-    }
-
-    /** @param keys those that the drafts' originals may have */
-    List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
+        List<SigningKey> keys = List.of(key);
         return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, keys, terms, writeOnly))));
     }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -81,6 +82,18 @@ final class Sender {
      */
     void send(List<Word> words, Progress progress, Duration patience) {
         await(stores.look(() -> start(words)), progress, patience);
+        collect();
+    }
+
+    /** Waits in the same way for such words that other callers have sent. */
+    void awaitOthers(Predicate<Word> such, Duration patience) {
+        await(
+                stores.look(() -> onTheirWay.entrySet().stream()
+                        .filter(it -> such.test(it.getKey()))
+                        .map(Map.Entry::getValue)
+                        .toList()),
+                Progress.NONE,
+                patience);
         collect();
     }
 

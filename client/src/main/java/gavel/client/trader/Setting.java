@@ -9,7 +9,6 @@ import java.util.Optional;
  *
  * @param secrets of the key that the auction takes
  * @param deposit the account's flat one
- * @param unread why a new bid may double one that is not known, if it may
  * @param unreadEarlier why a waiting bid may have a later word that is not known, if it may
  * @param unreadExposure why less may be free than the funds say, if it may
  * @param writeOnly whether nothing in an entry may let the key's holder test a guess of its amount
@@ -21,7 +20,7 @@ record Setting(
         Optional<Money> deposit,
         Funds funds,
         Timing timing,
-        Optional<String> unread,
+
         Optional<String> unreadEarlier,
         Optional<String> unreadExposure,
         boolean writeOnly) {}

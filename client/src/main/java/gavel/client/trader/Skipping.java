@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +30,7 @@ final class Skipping {
 
     /** The lots that are read whole, since a new bid there must be compared with all that came before it. */
     Set<String> wholeLots() {
-        return Stream.concat(
-                        askedLots.stream(),
-                        words.untimed().stream()
-                                .filter(word -> word.reaches(Origin.Reach.NOTHING))
-                                .map(word -> word.id.lot()))
-                .collect(Collectors.toSet());
+        return Set.copyOf(askedLots);
     }
 
     /** From now on this process reads all that was said on these lots. */

@@ -19,12 +19,9 @@ record StoppedEmptyBooks(OwnAuction auction) {
 
     /** The commit of the latest that validators have taken, if it would end every known bid. */
     Optional<Entries> commit() {
-        if (auction.trader.focus.isNarrow()) {
-            // It is older than this request, so it may not end the bids that were left unread.
-            auction.trader.focus.widen();
-            if (Survey.await(auction.survey.start()).shortfall().isPresent()) {
-                return Optional.empty();
-            }
+        // It is older than this request, so it may not end a bid that is unread.
+        if (Survey.await(auction.survey.start(Survey.Depth.WHOLE)).shortfall().isPresent()) {
+            return Optional.empty();
         }
         List<Word> members = auction.look(StoppedEmptyBooks::latestFirst);
         if (members.isEmpty()) {

@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.client.legacy.OldBids;
+import gavel.client.legacy.OutageEntries;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;
@@ -20,10 +21,12 @@ import java.util.function.Supplier;
 final class Stores {
     private final AccountFolder folder;
     private final int shard;
+    private final Catalogue catalogue;
     private final PerListing<Store> stores = new PerListing<>(Store::new);
     private long looks;
 
-    Stores(AccountFolder folder, int shard) {
+    Stores(AccountFolder folder, int shard, Catalogue catalogue) {
+        this.catalogue = catalogue;
         this.folder = folder;
         this.shard = shard;
     }
@@ -61,6 +64,7 @@ final class Stores {
         private final Journal cache;
         private final Shortcut shortcut;
         private final Words words;
+        private final OutageEntries outageEntries;
         private final Turns turns = new Turns(this::transact);
         private final List<Word> unwritten = new ArrayList<>();
         private Optional<String> oldDamage = Optional.empty();
@@ -77,6 +81,7 @@ final class Stores {
             this.cache = new Journal(path.resolve("cache"));
             this.shortcut = new Shortcut(path.resolve("shortcut"), outbox, cache);
             this.words = new Words(auction, shard);
+            this.outageEntries = new OutageEntries(auction, shard, () -> catalogue.hasMarks(auction));
         }
 
         /** Only inside a look. */
@@ -102,6 +107,18 @@ final class Stores {
         }
 
         /** Only inside a look. */
+        OutageEntries outageEntries() {
+            return outageEntries;
+        }
+
+        /** Present while the outbox cannot be read at all. Only inside a look. */
+        Optional<String> unreadable() {
+            return outbox.unreadable()
+                    .map(why -> "the file %s cannot be read (%s), so a change that has no receipt may be missing here"
+                            .formatted(outbox.path(), why));
+        }
+
+        /** Only inside a look. */
         Optional<String> damage() {
             return oldDamage.or(() -> Optional.of(outbox)
                     .filter(Journal::isDamaged)
@@ -119,7 +136,7 @@ final class Stores {
         /** Reads what the {@link Shortcut} left out, if it left out anything. Only inside a look. */
         void recall() {
             if (words().lacksPast()) {
-                outbox.reread().forEach(words::apply);
+                outbox.reread().stream().filter(this::mayCount).forEach(words::apply);
                 cache.reread().forEach(words::apply);
                 words.recalled();
             }
@@ -151,18 +168,26 @@ final class Stores {
         }
 
         Word add(Fact.Sealed sealed) {
-            boolean wasComplete = words().isComplete();
             unwritten.add(words().add(sealed));
-            if (wasComplete) {
-                // A word that is dated after a read must not make its cancelled listing look unread.
-                learn(new Fact.Complete(words.count()));
-            }
             return unwritten.getLast();
         }
 
         private void apply(Fact fact) {
-            words.apply(fact);
+            if (mayCount(fact)) {
+                words.apply(fact);
+            }
+            note(fact);
+        }
+
+        private void note(Fact fact) {
             shortcut.note(fact);
+            if (fact instanceof Fact.Sealed sealed) {
+                outageEntries.add(sealed);
+            }
+        }
+
+        private boolean mayCount(Fact fact) {
+            return !(fact instanceof Fact.Sealed sealed && outageEntries.wasHeldBack(sealed));
         }
 
         /** Words are picked for sending only in a {@link #write}, and so after their writer has synced or cut them. */
@@ -195,7 +220,7 @@ final class Stores {
                                     .map(word -> word.sealed.orElseThrow())
                                     .toList();
                             outbox.store(facts);
-                            facts.forEach(shortcut::note);
+                            facts.forEach(this::note);
                             unwritten.clear();
                         }
                         return words;

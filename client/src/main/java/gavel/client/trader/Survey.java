@@ -3,51 +3,63 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
-import gavel.client.Moment;
 import gavel.client.SlowLine;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Reads all that an answer about one auction rests on: the account, and its entries in that auction's listings and in every
- * other that is unsettled. Callers share a read, but never one that began before they asked. A whole read also dates the words
- * that were waiting for one when it began. Thread-safe.
+ * Reads all that an answer about one auction rests on: the validators' time, the account, and its entries in that auction's listings
+ * and in every other that is unsettled. Callers share a read, but never one that began before they asked. Thread-safe.
  */
 final class Survey {
+
+    /** How much of the entries a read waits for. */
+    enum Depth {
+        /** None. */
+        TIME,
+        /** All, but it gives up at once if the folder is far behind. */
+        PAGE,
+        WHOLE
+    }
+
     /**
      * How a read went. What it found is in the stores.
      *
-     * @param shortfall present unless a quorum has shown everything
+     * @param shortfall present unless a quorum has shown all that was asked for
+     * @param isPartial whether that was less than everything, so that the folder may lack bids that stand
      * @param unseen what validators say is held, if an unsettled auction cannot be read with the folder's keys
      * @param hidesExposure whether such an auction has a credit limit, so that validators cannot tell
      */
-    record Reading(Optional<ClusterException> shortfall, Money unseen, boolean hidesExposure) {
-        private static final Reading LATE = failed("too few validators have answered so far");
+    record Reading(Optional<ClusterException> shortfall, boolean isPartial, Money unseen, boolean hidesExposure) {
 
-        Reading(Optional<ClusterException> shortfall) {
-            this(shortfall, Money.ZERO, false);
+        private static final Reading LATE = failed("too few validators have answered so far");
+        private static final Reading PARTIAL = new Reading(Optional.empty(), true, Money.ZERO, false);
+
+        Reading(ClusterException shortfall) {
+            this(Optional.of(shortfall), false, Money.ZERO, false);
         }
 
         static Reading failed(String why) {
-            return new Reading(Optional.of(new ClusterException(false, why)));
+            return new Reading(new ClusterException(false, why));
         }
 
         /** As for a revoked key, a suspended account or an archived auction, where asking again cannot help. */
@@ -55,56 +67,55 @@ final class Survey {
             return shortfall.filter(ClusterException::isRefusal);
         }
 
+        /** Whether a quorum has answered it, or it was refused. */
+        boolean isFinal() {
+            return shortfall.isEmpty() || refusal().isPresent();
+        }
+
         Optional<String> doubt() {
             return shortfall.map(ClusterException::getMessage);
         }
     }
 
-    static final Duration NO_LIMIT = ChronoUnit.DAYS.getDuration();
+    private static final Duration NO_LIMIT = ChronoUnit.DAYS.getDuration();
 
     private final Trader trader;
     private final Digest auction;
-    private @Nullable CompletableFuture<Reading> next;
-    private boolean busy;
+    private final Map<Depth, Rounds<Reading>> rounds = new EnumMap<>(Depth.class);
     private volatile Reading last = Reading.failed("the cluster has not been asked yet");
-    private volatile boolean everWhole;
-
-    /** The most entries that one answer has had, of the reads under way. */
-    private final AtomicInteger largestPage = new AtomicInteger();
 
     Survey(Trader trader, Digest auction) {
         this.trader = trader;
         this.auction = auction;
+        rounds.put(Depth.TIME, new Rounds<>(() -> read(Depth.TIME)));
+        rounds.put(Depth.PAGE, new Rounds<>(() -> last = read(Depth.PAGE)));
+        rounds.put(Depth.WHOLE, new Rounds<>(() -> last = read(Depth.WHOLE)));
     }
 
+    /** Of those that asked for all entries. */
     Reading last() {
         return last;
     }
 
-    /** Whether this process has ever read a quorum. */
-    boolean wasEverWhole() {
-        return everWhole;
+    CompletableFuture<Reading> start(Depth depth) {
+        return Objects.requireNonNull(rounds.get(depth)).next();
     }
 
-    synchronized CompletableFuture<Reading> start() {
-        if (next == null) {
-            next = new CompletableFuture<>();
-        }
-        if (!busy) {
-            busy = true;
-            Thread.startVirtualThread(this::serve);
-        }
-        return next;
+    /** A whole read if that is quick, and otherwise a {@link NarrowRead}. */
+    CompletableFuture<Reading> startAround(Set<String> lots, Revision since) {
+        return start(Depth.PAGE)
+                .thenApplyAsync(
+                        page -> page.shortfall()
+                                        .filter(ListingRead.FarBehind.class::isInstance)
+                                        .isPresent()
+                                ? readAround(lots, since)
+                                : page,
+                        Thread::startVirtualThread);
     }
 
     /** Waits for as long as it takes. Every question of a read has its own limit. */
     static Reading await(CompletableFuture<Reading> read) {
         return await(read, NO_LIMIT);
-    }
-
-    /** Waits only if an answer has had so many entries. */
-    Reading awaitIfItBrings(int entries, CompletableFuture<Reading> read, Duration patience) {
-        return await(read, largestPage.get() >= entries ? patience : Duration.ZERO);
     }
 
     /** The time starts anew while the line holds up an honest validator's answer. */
@@ -125,62 +136,57 @@ final class Survey {
         }
     }
 
-    private void serve() {
-        for (var read = take(); read.isPresent(); read = take()) {
-            try {
-                OwnAuction own = trader.auction(auction);
-                List<Word> undated = own.untimed();
-                Caller asker = Caller.direct(Moment.now());
-                last = read();
-                if (last.shortfall().isEmpty() && !trader.focus.isNarrow()) {
-                    own.date(undated, last, asker);
-                }
-                everWhole |= last.shortfall().isEmpty();
-                read.get().complete(last);
-            } catch (RuntimeException | Error e) {
-                read.get().completeExceptionally(e);
-            }
+    private Reading readAround(Set<String> lots, Revision since) {
+        try {
+            NarrowRead narrow = new NarrowRead(new ListingRead(trader, info()), lots, since);
+            return Optional.of(Depth.WHOLE)
+                    .filter(_ -> trader.keys.withAny(narrow::search))
+                    .map(whole -> await(start(whole), Futures.PATIENCE.dividedBy(3)))
+                    .filter(Reading::isFinal)
+                    .orElse(Reading.PARTIAL);
+        } catch (ClusterException e) {
+            return new Reading(e);
         }
     }
 
-    private synchronized Optional<CompletableFuture<Reading>> take() {
-        Optional<CompletableFuture<Reading>> taken = Optional.ofNullable(next);
-        next = null;
-        busy = taken.isPresent();
-        if (!busy) {
-            largestPage.set(0);
-        }
-        return taken;
-    }
-
-    private Reading read() {
+    private Reading read(Depth depth) {
         trader.keys.reload();
         Doubt doubt = new Doubt();
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
         try {
-            Reading reading = read(reads, doubt);
-            return doubt.isRaised() && reading.shortfall().isEmpty() ? new Reading(doubt.failure()) : reading;
+            Reading reading = depth == Depth.TIME ? readTime(doubt) : read(depth, reads, doubt);
+            return doubt.failure()
+                    .filter(_ -> reading.shortfall().isEmpty())
+                    .map(Reading::new)
+                    .orElse(reading);
         } catch (ClusterException e) {
             reads.values().forEach(Futures::join);
-            return new Reading(Optional.of(e));
+            return new Reading(e);
         }
     }
 
+    private Reading readTime(Doubt doubt) {
+        CompletableFuture<Long> time = trader.client.clock().readNs();
+        Optional<ClusterException> refusal = accountRefusal(doubt);
+        var _ = Futures.await(time);
+        if (refusal.isPresent() || mayHaveNews()) {
+            var _ = trader.auctions(doubt);
+        }
+        return refusal.map(Reading::new).orElse(Reading.PARTIAL);
+    }
+
     /** What is known says where to start. The account's answer then says whether there is more to read. */
-    private Reading read(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
-        var _ = startDue(reads);
+    private Reading read(
+            Depth depth, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
+        var _ = startDue(depth, reads);
         Optional<ClusterException> shortfall = info().hasEnded() ? Optional.empty() : accountRefusal(doubt);
         // They bring the time, which says whether the close has passed.
         reads.values().forEach(Futures::join);
         if (shortfall.isPresent() || mayHaveNews()) {
             var _ = trader.auctions(doubt);
         }
-        if (info().stage() == Stage.CANCELLED) {
-            // Its entries may need no reading, and a change that is kept for its next listing still needs the time.
-            var _ = Futures.await(trader.client.clock().readNs().exceptionally(_ -> 0L));
-        }
         List<AuctionInfo> unseen = new ArrayList<>();
-        for (AuctionInfo listing : startDue(reads)) {
+        for (AuctionInfo listing : startDue(depth, reads)) {
             Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
             // An earlier listing may be archived, and another auction may take a key that the folder lacks.
             boolean own = listing.id().equals(auction);
@@ -194,6 +200,7 @@ final class Survey {
         boolean counted = !unseen.isEmpty() && shortfall.isEmpty();
         return new Reading(
                 shortfall,
+                false,
                 counted ? trader.countedAccount(doubt).balance().held() : Money.ZERO,
                 counted
                         && unseen.stream()
@@ -217,7 +224,7 @@ final class Survey {
         Catalogue catalogue = trader.catalogue;
         AuctionInfo info = info();
         if (!catalogue.hasPosition(auction) || info.hasEnded()) {
-            return !catalogue.hasPosition(auction) || catalogue.present(auction).stage() == Stage.CANCELLED;
+            return !catalogue.hasPosition(auction) || info.stage() == Stage.CANCELLED;
         }
         Fact.Admitted admitted = catalogue.admitted();
         return admitted.to(auction).isEmpty()
@@ -231,7 +238,8 @@ final class Survey {
                 || trader.client.clock().passedNs().orElse(0) >= info.closeNs();
     }
 
-    private List<AuctionInfo> startDue(Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+    private List<AuctionInfo> startDue(
+            Depth depth, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
         Catalogue catalogue = trader.catalogue;
         Stream<AuctionInfo> unsettled = catalogue.admitted().admissions().stream()
                 .map(AccountInfo.Admission::auction)
@@ -243,9 +251,7 @@ final class Survey {
         due.forEach(listing -> reads.computeIfAbsent(
                 listing,
                 _ -> CompletableFuture.supplyAsync(
-                        () -> new ListingRead(
-                                        trader, listing, entries -> largestPage.accumulateAndGet(entries, Math::max))
-                                .read(Progress.NONE),
+                        () -> new ListingRead(trader, listing).read(depth, Progress.NONE),
                         Thread::startVirtualThread)));
         return due;
     }

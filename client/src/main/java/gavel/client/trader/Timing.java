@@ -2,12 +2,11 @@ package gavel.client.trader;
 
 import gavel.client.Moment;
 import gavel.client.TimeBounds;
+import gavel.client.Times;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
  * has waited for. So a request that ended before another began has the lower date, whatever their machines' clocks did.
  */
 final class Timing {
+
     /** When a word was given, beside this request. */
     enum Order {
         EARLIER,
@@ -31,116 +31,79 @@ final class Timing {
     private final Duration heldUp;
     private final Moment now;
     private final boolean read;
-    private final boolean timed;
-    private final boolean dated;
     private final Supplier<Stream<TimeBounds>> reads;
-    private final Supplier<Optional<Long>> slew;
-    private Optional<Long> slewNs = Optional.empty();
-    private final List<TimeBounds> since;
-    private final Map<Origin, Optional<TimeBounds>> readsBefore = new ConcurrentHashMap<>();
     private final Map<Word, Origin> books = new ConcurrentHashMap<>();
 
-    /** The request began no earlier. With no reading since, that takes the stopwatch on trust. */
-    private final long earliestNs;
+    /** The request began no earlier. */
+    private volatile long earliestNs;
 
     private final long dateNs;
 
     /** Only a wrong clock can have dated a word later than this. */
     private final long presentNs;
 
+    private volatile boolean hasUsedReads;
+    private volatile boolean wasUnsure;
+
     /**
-     * @param readings this process's latest of a quorum's clocks
-     * @param reads the folder's, whichever process made them
+     * @param readings this process's latest of a quorum's clocks, of which one must have begun since the request was given
+     * @param reads the folder's earlier ones, whichever process made them
      * @param read whether a quorum has shown the account's entries since the request was given
-     * @param slew the machine's {@link gavel.client.Slew}. It is asked only for a word that lacks its date
      */
-    Timing(
-            Caller caller,
-            Moment now,
-            List<TimeBounds> readings,
-            Supplier<Stream<TimeBounds>> reads,
-            boolean read,
-            Supplier<Optional<Long>> slew) {
-        this.slew = slew;
-        this.reads = reads;
+    Timing(Caller caller, Moment now, List<TimeBounds> readings, Supplier<Stream<TimeBounds>> reads, boolean read) {
         this.given = caller.given();
         this.heldUp = caller.heldUp();
         this.now = now;
+        this.reads = reads;
         this.read = read;
-        this.since = readings.stream().filter(it -> it.isSince(given)).toList();
+        this.dateNs = readings.stream()
+                .filter(it -> it.isSince(given))
+                .mapToLong(it -> it.backTo(given).mostNs())
+                .min()
+                .orElseThrow();
         long sleptNs = Math.max(0, given.uncounted(now).toNanos());
-        long latestNs;
-        if (since.isEmpty()) {
-            List<TimeBounds> known = Stream.concat(readings.stream(), latest(reads.get()).stream())
-                    .toList();
-            Optional<TimeBounds> running =
-                    latest(known.stream().filter(it -> it.at().runsTo(given) || given.runsTo(it.at())));
-            long passedNs = known.stream().mapToLong(TimeBounds::leastNs).max().orElse(0);
-            this.timed = running.isPresent();
-            this.dated = false;
-            this.earliestNs =
-                    running.map(it -> it.leastNs() + it.at().until(given).toNanos())
-                                    .orElse(passedNs)
-                            - heldUp.toNanos();
-            this.dateNs = running.map(this::leastNs).orElse(passedNs) - heldUp.toNanos();
-            latestNs = earliestNs + heldUp.toNanos();
-        } else {
-            long mostNs = since.stream()
-                    .mapToLong(it -> it.backTo(given).mostNs())
-                    .min()
-                    .orElseThrow();
-            long leastNs = readings.stream().mapToLong(this::leastNs).max().orElseThrow();
-            TimeBounds awake = new TimeBounds(given, Math.min(leastNs, mostNs), mostNs);
-            // A clock that is set forward looks like a sleep, unless it was right before.
-            boolean wasRight = awake.distanceTo(given.wallNs()).compareTo(LEEWAY) < 0;
-            this.timed = true;
-            this.earliestNs = awake.leastNs() - (wasRight ? 0 : sleptNs) - heldUp.toNanos();
-            // A caller that has left may have said something else by the latest time that the readings allow.
-            this.dated =
-                    caller.is(Caller.Presence.WAITS) || mostNs - earliestNs <= Hindsight.SHORTEST_COMMAND.toNanos();
-            this.dateNs = dated ? mostNs : earliestNs;
-            latestNs = mostNs;
-        }
-        this.presentNs = latestNs + given.mostNsUntil(now) + sleptNs;
+        TimeBounds awake = new TimeBounds(given, Math.min(passedNs(readings.stream()), dateNs), dateNs);
+        // A clock that is set forward looks like a sleep, unless it was right before.
+        boolean wasRight = awake.distanceTo(given.wallNs()).compareTo(LEEWAY) < 0;
+        this.earliestNs = awake.leastNs() - (wasRight ? 0 : sleptNs) - heldUp.toNanos();
+        this.presentNs = dateNs + given.mostNsUntil(now) + sleptNs;
     }
 
-    Moment given() {
-        return given;
+    /** For a plan that is only shown. It needs no validator, and takes all that is known for the past. */
+    static Timing ofPreview() {
+        Moment now = Moment.now();
+        long nowNs = Times.nowNs();
+        return new Timing(() -> now, now, List.of(new TimeBounds(now, nowNs, nowNs)), Stream::empty, true);
+    }
+
+    Origin origin() {
+        return new Origin(given);
     }
 
     boolean read() {
         return read;
     }
 
-    /** Whether a quorum has given its time since the request was given, and before its caller may have given up. */
-    boolean isDated() {
-        return dated;
-    }
-
-    /** Whether it is dated, and is the request that such words come from. */
-    boolean dates(Origin origin) {
-        return dated && given.equals(origin.given());
-    }
-
-    /** Whether it is dated, or a stopwatch has run since an earlier reading. */
-    boolean timed() {
-        return timed;
-    }
-
-    /** Unless the request is dated, this is only a time that had passed by then. */
     Revision revision() {
         return Revision.at(dateNs);
     }
 
-    /** What a word that lacks its date keeps of the request. */
-    Origin.Unread unread(Origin.Reach reach, int twins) {
-        return new Origin.Unread(timed ? earliestNs : 0, slewNs(), reach, twins);
+    Order orderOf(Word word) {
+        Order order = order(word);
+        if (order == Order.UNKNOWN) {
+            wasUnsure = true;
+        }
+        return order;
     }
 
-    Order orderOf(Word word) {
+    /** Whether the order of some word was asked for, and could not be told. */
+    boolean wasUnsure() {
+        return wasUnsure;
+    }
+
+    private Order order(Word word) {
         Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
-        // The wall clock may have been set on one side of the word, and the other then shows that the stopwatch is this
-        // one.
+        // If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
         if (given.until(other).isPositive()
                 && !other.until(now).isNegative()
                 && (given.runsTo(other) || other.runsTo(now))) {
@@ -151,30 +114,27 @@ final class Timing {
                     : Order.UNKNOWN;
         }
         long revision = word.precedence.revision();
-        if (revision <= Revision.at(earliestNs + LEEWAY.toNanos()).value()
-                || revision > Revision.at(presentNs).value()
-                || !timed) {
+        if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {
             return Order.EARLIER;
         }
-        return isDated() && revision > revision().value() ? Order.LATER : Order.UNKNOWN;
+        return revision > revision().value() ? Order.LATER : Order.UNKNOWN;
     }
 
-    /** When a word that lacks its date was given, as far as the readings since this request can tell. The word must not be newer. */
-    Optional<Hindsight> of(Origin origin) {
-        if (dates(origin)) {
-            return Optional.of(new Hindsight(earliestNs + LEEWAY.toNanos(), dateNs, Hindsight.Grade.SURE));
+    /** After a long wait, a read from before the request tells its start best. A folder has many, so they come last. */
+    private boolean isBeforeTheStart(long revision) {
+        if (revision > Revision.at(earliestNs + LEEWAY.toNanos()).value() && !hasUsedReads) {
+            long byReadsNs = passedNs(reads.get().filter(it -> it.at().runsTo(given)));
+            earliestNs = Math.max(earliestNs, Math.min(byReadsNs, dateNs) - heldUp.toNanos());
+            hasUsedReads = true;
         }
-        Optional<Long> slewedNs =
-                origin.unread().flatMap(Origin.Unread::slewNs).flatMap(thenNs -> slewNs().map(nowNs -> nowNs - thenNs));
-        return since.stream()
-                .min(Comparator.comparing(TimeBounds::width))
-                .flatMap(it ->
-                        Hindsight.of(origin, readsBefore.computeIfAbsent(origin, this::readBefore), it, slewedNs));
+        return revision <= Revision.at(earliestNs + LEEWAY.toNanos()).value();
     }
 
-    private synchronized Optional<Long> slewNs() {
-        slewNs = slewNs.or(slew);
-        return slewNs;
+    /** A time that had passed when the request came, unless the machine has slept since. */
+    private long passedNs(Stream<TimeBounds> readings) {
+        return readings.mapToLong(it -> it.leastNs() + it.at().leastNsUntil(given))
+                .max()
+                .orElse(0);
     }
 
     /** A folder keeps no origin for a commit, but does for its members. */
@@ -183,22 +143,5 @@ final class Timing {
                 .findFirst()
                 .orElse(commit)
                 .origin();
-    }
-
-    /** The one that gave the word its estimate. Without that, the latest by the stopwatch, which may be another start's. */
-    private Optional<TimeBounds> readBefore(Origin word) {
-        boolean hasEstimate = word.unread().orElseThrow().hasEstimate();
-        return latest(reads.get()
-                .filter(it -> hasEstimate
-                        ? it.at().runsTo(word.given())
-                        : it.at().until(word.given()).isPositive()));
-    }
-
-    private static Optional<TimeBounds> latest(Stream<TimeBounds> readings) {
-        return readings.max(Comparator.comparingLong(TimeBounds::leastNs));
-    }
-
-    private long leastNs(TimeBounds reading) {
-        return reading.leastNs() + reading.at().leastNsUntil(given);
     }
 }

@@ -39,8 +39,6 @@ public final class Trader {
     /** The auctions of the books that are being set, once for each. */
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
-    final Focus focus = new Focus();
-
     private final AccountFolder folder;
     private final Supplier<Moment> given;
     private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));
@@ -61,9 +59,10 @@ public final class Trader {
         this.writeOnly = writeOnly;
         this.shard = client.cluster().shardOf(folder.name());
         this.keys = new Keys(folder);
-        this.stores = new Stores(folder, shard);
+
         this.catalogue =
                 new Catalogue(folder.auctions().resolve(client.cluster().id() + ".cache"));
+        this.stores = new Stores(folder, shard, catalogue);
     }
 
     /** One whose amounts nobody can read back with the key. Only its own folder has them until the close. */

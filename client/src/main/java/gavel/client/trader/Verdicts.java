@@ -26,8 +26,6 @@ final class Verdicts {
             "the listing was cancelled, and no validator takes this change until the auction is"
                     + " listed again. Until one does, another machine may place the bid again as it was";
 
-    private static final String FOLLOWS =
-            "its bid is void, but it is stored, and may yet reach a bid that another machine has placed anew";
     private static final String CONTESTED = "a later instruction for this bid has no receipt yet, so either may count";
     private static final String UNSEEN =
             "it was given while no quorum answered, and another machine's instruction overrides it";
@@ -75,7 +73,7 @@ final class Verdicts {
 
         this.shown = planned.steps().stream().map(Verdicts::line).collect(Collectors.toCollection(HashSet::new));
         Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> {
-            List<Word> seals = Instruction.sealsOf(view, word);
+            List<Word> seals = List.of(word);
             Word last = seals.getFirst();
             words.put(word.id, last);
             seals.stream().skip(1).filter(seal -> !seal.isUntimed()).forEach(further::add);
@@ -309,12 +307,8 @@ final class Verdicts {
     /** A higher word that says the same is no override: two machines may have been given one file. */
     private Judged whyNot(LineView line, Word word) {
         List<Word> since = view.isAside(word) ? List.of(word) : line.downTo(word);
-        if (doubt.isPresent() && new VoidChange(view, word).mayCountUnseen()) {
-            return new Judged(Verdict.UNCONFIRMED, FOLLOWS);
-        } else if (view.isVoid(word)) {
-            boolean mayCount =
-                    VoidChange.of(view, word).filter(VoidChange::mayYetCount).isPresent();
-            return new Judged(mayCount ? Verdict.UNCONFIRMED : Verdict.REFUSED, view.whyVoid(word));
+        if (view.isVoid(word)) {
+            return new Judged(Verdict.REFUSED, view.whyVoid(word));
         } else if (!view.counts(word)) {
             boolean isChange = word.isWithdrawal() || line.hasUnsharedChange();
             return isChange && !word.isShared()
@@ -329,21 +323,7 @@ final class Verdicts {
                 || since.stream()
                         .anyMatch(later -> !later.hasFailed()
                                 && !(later.saysTheSame(word) && check.hasItsReference(later, Optional.of(word))))) {
-            return isUndated(word) && (doubt.isPresent() || Dating.isDue(view, word))
-                    ? new Judged(
-                            Verdict.UNCONFIRMED,
-                            (word.isProven() ? "" : "it has no receipt yet, and ") + LineView.UNTIMED)
-                    : new Judged(
-                            Verdict.OVERRIDDEN,
-                            (word.isUntimed() || doubled.contains(word.id))
-                                            && line.top()
-                                                    .filter(top -> view.turn(top) > view.turn(word))
-                                                    .isEmpty()
-                                    ? UNSEEN
-                                    : OVERRIDDEN);
-        } else if (word.isHeldBack() && since.size() == 1) {
-            return new Judged(
-                    Verdict.UNCONFIRMED, "a further bid with no line number is not sent until a quorum has been read");
+            return new Judged(Verdict.OVERRIDDEN, OVERRIDDEN);
         } else if (since.stream().noneMatch(later -> view.counts(later) && later.isProven())) {
             return new Judged(
                     Verdict.UNCONFIRMED,

@@ -296,28 +296,6 @@ final class View {
                         other.isProven() || (other.isOwn() && (!other.hasFailed() || other.hasOriginOf(wide))));
     }
 
-    /** This folder's words that lack their dates. */
-    Stream<Word> untimed() {
-        return listings.stream().flatMap(listing -> List.copyOf(listing.untimed()).stream());
-    }
-
-    /** Its instruction's place among this folder's, which is higher for a later one. It is 0 for another folder's. */
-    long turn(Word word) {
-        for (int i = 0; i < listings.size(); i++) {
-            if (listings.get(i).turn(word) > 0) {
-                return (long) i << Integer.SIZE | listings.get(i).turn(word);
-            }
-        }
-        return 0;
-    }
-
-    /** What this folder has sealed for the line, lapsed changes too, but for the rows of books. */
-    Stream<Word> sealedOn(LineId id) {
-        return listings.stream()
-                .flatMap(listing -> listing.lines().withLapsed(id).stream())
-                .filter(word -> word.id.equals(id) && word.wasSeenWhenSealed() && !isVoid(word));
-    }
-
     /** Whether it is a conditional change that the tally would leave out. */
     boolean hasLapsed(Word word) {
         return word.scope() instanceof Scope.Conditional

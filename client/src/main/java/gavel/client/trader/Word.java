@@ -5,7 +5,6 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.file.Evidence;
@@ -157,21 +156,8 @@ final class Word {
         return sealed.map(Fact.Sealed::origin).orElse(Origin.ELSEWHERE);
     }
 
-    /** Whether it lacks its instruction's date, so that an earlier instruction may yet override it. */
     boolean isUntimed() {
-        return origin().unread().isPresent();
-    }
-
-    /** Whether it lacks its date, and has this reach. */
-    boolean reaches(Origin.Reach reach) {
-        return origin().unread().filter(unread -> unread.reach() == reach).isPresent();
-    }
-
-    /** A further bid is not sent before a read if it could stand beside its double on another line, or bring that back. */
-    boolean isHeldBack() {
-        return (isNamed() || !listing.lines().hasMarks())
-                && !id.line().equals(Line.FIRST)
-                && origin().unread().filter(unread -> unread.twins() > 0).isPresent();
+        return false;
     }
 
     /** Whether a revocation, a suspension or the withdrawal of its lot has put it out of its listing. */

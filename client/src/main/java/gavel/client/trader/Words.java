@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.client.Moment;
 import gavel.client.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
@@ -47,8 +46,7 @@ final class Words {
     private final FalseLinks falseLinks = new FalseLinks();
     private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
-    private final Set<Word> untimed = new LinkedHashSet<>();
-    private final Map<Moment, Integer> turns = new HashMap<>();
+
     private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private final Set<String> withdrawnLots = new HashSet<>();
@@ -58,7 +56,7 @@ final class Words {
     private int completeAt = -1;
     private boolean old;
     private boolean hasRows;
-    private boolean hasHadUntimed;
+
     private SlotPrefixes slots = SlotPrefixes.NONE;
     private final List<Digest> newSlots = new ArrayList<>();
     private final Set<VerifyingKey> keys = new HashSet<>();
@@ -113,10 +111,6 @@ final class Words {
     /** The latest read of a quorum. */
     Optional<Fact.Read> lastRead() {
         return lastRead;
-    }
-
-    boolean hasHadUntimed() {
-        return hasHadUntimed;
     }
 
     /** When each such read was made. */
@@ -264,26 +258,6 @@ final class Words {
         return unproven;
     }
 
-    /** Those that lack their date, unless this folder has sealed them again, or a later word of the same kind that does their work. */
-    Collection<Word> untimed() {
-        untimed.removeIf(word -> lines.withLapsed(word.id).stream()
-                .filter(other -> other.wasSeenWhenSealed() && other.precedence.overrides(word.precedence))
-                .filter(other -> other.id.equals(word.id) && other.sealedMark == word.sealedMark)
-                .anyMatch(other -> other.hasOriginOf(word)
-                        || (word.isWithdrawal()
-                                ? !other.isUntimed() && turn(other) > turn(word) && (other.sweeps() || !word.sweeps())
-                                : turn(other) > turn(word))));
-        return untimed;
-    }
-
-    /** Where its instruction comes among those that the folder has stored here, from 1. It is 0 for any other. */
-    int turn(Word word) {
-        Word own = word.isCommit()
-                ? word.listing.sets.membersOf(word.slot).stream().findFirst().orElse(word)
-                : word;
-        return turns.getOrDefault(own.origin().given(), 0);
-    }
-
     /** Those that were found while the folder lacked their key. */
     Collection<Word> lackedKey() {
         return lackedKey;
@@ -378,13 +352,7 @@ final class Words {
         Word word = add(sealed.entry(), sealed.lot(), sealed.amount());
         word.sealed = Optional.of(sealed);
         name(word, sealed.reference());
-        if (!sealed.origin().equals(Origin.ELSEWHERE)) {
-            turns.putIfAbsent(sealed.origin().given(), turns.size() + 1);
-        }
-        if (word.isUntimed()) {
-            untimed.add(word);
-            hasHadUntimed = true;
-        }
+
         return word;
     }
 
@@ -415,7 +383,7 @@ final class Words {
     void remove(Word word) {
         sets.remove(word);
         bySlot.remove(word.slot);
-        untimed.remove(word);
+
         conditionals.remove(word);
         unproven.remove(word);
         lines.remove(word);

@@ -233,7 +233,6 @@ class BlindToAmountsTest {
                 it.deposit(),
                 funds,
                 it.timing(),
-                it.unread(),
                 it.unreadEarlier(),
                 unreadExposure,
                 it.writeOnly());

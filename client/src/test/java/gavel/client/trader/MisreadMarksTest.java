@@ -86,17 +86,6 @@ class MisreadMarksTest {
     }
 
     @Test
-    void aChangeOfAnotherStepKeepsTheWordOfAFailedWithdrawal() {
-        Request curve = book(wish("north", 30, ""), wish("north", 20, ""));
-        main.send(curve);
-        String slot = slotOf(30);
-        other.send(curve);
-        main.send(Way.UNREAD, withdraw(slot));
-        other.send(replace(slotOf(20), 21));
-        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).alerts()).isNotEmpty();
-    }
-
-    @Test
     void twoNumberedLinesMayBeginWithOneAmount() {
         main.resend();
         other.send(place(wish("north", 30, "").onLine("2")));

@@ -12,7 +12,6 @@ import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.Edition;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -179,18 +178,6 @@ class OrderTest {
     }
 
     @Test
-    void aCallWhoseTicketIsNotAskedForIsDatedBeforeItsCallersNextInstruction() {
-        other.send(Way.HELD, replace("a", 50));
-        auction.pass(Duration.ofSeconds(57));
-        main.age = Duration.ofMinutes(1);
-        main.presence = Caller.Presence.AWAY;
-        main.send(replace("a", 190));
-        assertThat(auction.standing()).containsExactly("north 190");
-        auction.arrive();
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
     void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
         main.slew(Duration.ofSeconds(10));
         main.send(Way.OUTAGE, replace("a", 190));
@@ -216,18 +203,5 @@ class OrderTest {
         main.slew(Duration.ofSeconds(10));
         main.resend();
         assertThat(main.list()).containsExactly("north 50 unconfirmed");
-    }
-
-    @Test
-    void aFoldersOwnLaterWordIsNotBlamedOnAnotherMachine() {
-        Setting setting = main.setting(Way.OUTAGE);
-        Planner.Planned first = Planner.plan(setting, replace("a", 190), Consent.NONE);
-        main.carryOut(Way.OUTAGE, setting, first);
-        main.send(Way.OUTAGE, replace("a", 19));
-        main.resend();
-        View view = main.setting(Way.CONFIRMED).view();
-        Verdicts verdicts = new Verdicts(
-                Optional.empty(), first, view.untimed().limit(1).toList(), view, Optional.empty(), Optional.empty());
-        assertThat(verdicts.rows().getFirst().why()).contains(Verdicts.OVERRIDDEN);
     }
 }

@@ -30,7 +30,6 @@ import gavel.protocol.market.MarketRules;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
-import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -268,8 +267,6 @@ final class PaperAuction {
         /** How long each request has lain in a desk's socket. */
         Duration heldUp = Duration.ZERO;
 
-        Caller.Presence presence = Caller.Presence.WAITS;
-
         /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
         Duration gained = Duration.ZERO;
 
@@ -314,8 +311,7 @@ final class PaperAuction {
         }
 
         void resend() {
-            Setting setting = setting(Way.CONFIRMED);
-            var _ = carryOut(Way.CONFIRMED, setting, Planner.finishing(setting));
+            view().present().unproven().stream().filter(Word::isOwn).forEach(word -> take(new Sent(id(), word.entry)));
         }
 
         /** Validators refuse what it has stored under a key that has been revoked. */
@@ -365,16 +361,21 @@ final class PaperAuction {
                             false,
                             List.of(new UncommittedBooks(view.present()))),
                     new Timing(
-                            new Caller(
-                                    new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs()),
-                                    heldUp,
-                                    _ -> presence),
+                            new Caller() {
+                                @Override
+                                public Moment given() {
+                                    return new Moment(given.wallNs() - slept.toNanos(), given.stopwatchNs());
+                                }
+
+                                @Override
+                                public Duration heldUp() {
+                                    return heldUp;
+                                }
+                            },
                             moment(timeNs),
-                            reads || way == Way.ONLY_TIME ? List.of(clocks(timeNs)) : List.of(),
+                            List.of(clocks(timeNs)),
                             readTimes::stream,
-                            reads,
-                            this::slewNs),
-                    Optional.empty(),
+                            reads),
                     Optional.empty(),
                     Optional.empty(),
                     writeOnly);
@@ -403,8 +404,7 @@ final class PaperAuction {
                 View now = new View(
                         setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
                 all.stream()
-                        .flatMap(word -> Instruction.sealsOf(now, word).stream())
-                        .filter(word -> now.counts(word) && !word.isHeldBack())
+                        .filter(now::counts)
                         .map(word -> new Sent(present.auction(), word.entry))
                         .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
                 if (way != Way.NEVER_READ) {
@@ -453,42 +453,12 @@ final class PaperAuction {
                 facts.put(id, new ArrayList<>(all));
             }
             restarted = false;
-            date();
-        }
-
-        private void date() {
-            View view = view();
-            Dating dating = new Dating(
-                    view,
-                    new Timing(
-                            Caller.direct(moment(timeNs + 1)),
-                            moment(timeNs + 1),
-                            List.of(clocks(timeNs + 1)),
-                            readTimes::stream,
-                            true,
-                            this::slewNs),
-                    BigInteger.valueOf(funds.cents())
-                            .subtract(view.present().holdings().cents()));
-            List<Draft> drafts = dating.next(VoidChange.withUntimed(view).toList());
-            for (Draft draft : drafts) {
-                Words listing = draft.listing();
-                facts(listing.auction())
-                        .addAll(new Sealing(CLUSTER, listing.auction(), 0, Prepared::signed)
-                                .seal(List.of(draft), key, listing.terms().orElseThrow(), writeOnly));
-            }
-            if (!drafts.isEmpty()) {
-                date();
-            }
         }
 
         /** A time service moves both clocks, and not the raw one. */
         void slew(Duration by) {
             gained = gained.plus(by);
             slewed = slewed.plus(by);
-        }
-
-        private Optional<Long> slewNs() {
-            return Optional.of(slewed.toNanos()).filter(_ -> tellsSlew);
         }
 
         private Moment moment(long trueNs) {

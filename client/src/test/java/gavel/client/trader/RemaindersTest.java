@@ -177,27 +177,6 @@ class RemaindersTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
-    @ParameterizedTest
-    @CsvSource({"true,resend", "false,resend", "true,repeat", "true,postpone", "false,postpone"})
-    void aLotsWithdrawalIsSentThoughANewBidHasTakenItsLine(boolean sameMachine, String then) {
-        main.send(place("north", 100));
-        other.send(place("north", 390), Slip.Kind.FURTHER);
-        main.send(Way.OUTAGE, withdraw("north"));
-        Request next = place(wish("north", 50, "").onLine("1"));
-        var _ = sameMachine ? main.send(Way.OUTAGE, next) : other.send(next);
-        switch (then) {
-            case "resend" -> main.resend();
-            case "repeat" -> main.send(next);
-            default -> {
-                auction.postpone();
-                other.send(PaperAuction.again());
-                main.send(PaperAuction.again());
-            }
-        }
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(Planner.finishing(main.setting(Way.CONFIRMED)).drafts()).isEmpty();
-    }
-
     @Test
     void anUnreadChangeOverridesItsRowInABookAfterAPostponement() {
         main.send(place(wish("north", 100, "a")));
@@ -271,22 +250,6 @@ class RemaindersTest {
     }
 
     @Test
-    void aWithdrawalWhoseGuessedLineIsTakenIsDueUntilItsReferenceIsWithdrawn() {
-        main.list();
-        other.send(place(
-                wish("north", 50, "b").onLine("1"), wish("north", 390, "a").onLine("2")));
-        main.send(Way.OUTAGE, new Request.Withdraw(List.of(BidName.of("north", "a"))));
-        Words known = main.setting(Way.OUTAGE).view().present();
-        // A read that lacks a quorum shows these, and dates nothing.
-        View theirs = other.setting(Way.CONFIRMED).view();
-        theirs.present().all().forEach(bid -> known.apply(new Fact.Found(bid.entry, "north", bid.amount, false)));
-        View partlyRead = new View(theirs.auction(), List.of(known), theirs.key(), main.keys);
-        assertThat(known.untimed()).anyMatch(word -> Dating.isDue(partlyRead, word));
-        View read = main.setting(Way.CONFIRMED).view();
-        assertThat(read.present().untimed()).noneMatch(word -> Dating.isDue(read, word));
-    }
-
-    @Test
     void aRepeatBringsBackNoFurtherBidThatWasWithdrawnBeforeItWasSent() {
         Request request = place(wish("north", 390, "a"));
         main.list();
@@ -307,33 +270,6 @@ class RemaindersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a,a,UNREAD", "a,north,OUTAGE", "'',north,UNREAD", "'',north,NEVER_READ"})
-    void soDoesThatOfAConfirmedBid(String reference, String name, Way way) {
-        other.list();
-        main.send(place(wish("north", 100, reference)), Slip.Kind.FURTHER);
-        other.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 390, reference))));
-        Outcome.Row row = main.send(way, replace(name, 50)).getFirst();
-        assertThat(row.verdict()).isEqualTo(way == Way.UNREAD ? Verdict.DONE : Verdict.UNCONFIRMED);
-        assertThat(main.alerts).isEmpty();
-        if (way != Way.UNREAD) {
-            main.resend();
-        }
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(lapsed()).isEmpty();
-    }
-
-    @Test
-    void butASlotDoesNotNameTheRowOfABookThatNeverSawItsBid() {
-        other.list();
-        main.send(place("north", 100), Slip.Kind.FURTHER);
-        String slot = main.bids().getFirst().slot().toString();
-        other.send(Way.NEVER_READ, new Request.Book(List.of(wish("north", 20, ""))));
-        assertThat(verdicts(main.send(Way.UNREAD, replace(slot, 390)))).containsExactly(Verdict.OVERRIDDEN);
-        assertThat(auction.standing()).containsExactly("north 20");
-        assertThat(lapsed()).hasSize(1);
-    }
-
-    @ParameterizedTest
     @CsvSource({"a,a", "'',north"})
     void aNewPriceGoesToTheBidThatItsOwnHadDoubled(String reference, String name) {
         main.list();
@@ -342,32 +278,6 @@ class RemaindersTest {
         main.send(Way.OUTAGE, replace(name, 50));
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true,UNREAD", "false,UNREAD", "true,NEVER_READ", "false,NEVER_READ", "true,OUTAGE"})
-    void aChangeOfAStepTakesNoStepOfAnUnseenBook(boolean withdraws, Way way) {
-        main.send(new Request.Book(List.of(wish("north", 30, ""), wish("north", 20, ""))));
-        String slot = main.bids().getFirst().slot().toString();
-        other.send(new Request.Book(List.of(wish("north", 25, ""), wish("north", 15, ""))));
-        assertThat(verdicts(main.send(way, withdraws ? withdraw(slot) : replace(slot, 390))))
-                .doesNotContain(Verdict.DONE);
-        main.resend();
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 15", "north 25");
-        assertThat(lapsed()).singleElement().asString().contains("nothing says which");
-    }
-
-    @Test
-    void aChangeFindsItsReferenceInANewBidOnItsLine() {
-        main.send(place(wish("north", 100, "a"), wish("south", 100, "b")));
-        other.send(new Request.Book(List.of()));
-        other.send(new Request.Book(List.of(wish("north", 390, "a"), wish("south", 390, "b"))));
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.send(Way.OUTAGE, withdraw("b"));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(lapsed()).isEmpty();
     }
 
     @Test
@@ -402,18 +312,6 @@ class RemaindersTest {
         other.send(new Request.Book(List.of(wish("north", 390, "a"))));
         main.resend();
         assertThat(auction.standing()).containsExactly("north 390");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"a,b", "'',''"})
-    void aNewPriceWhoseBidNoRowOfABookCanBeTakenForIsToldThatItLapsed(String reference, String second) {
-        main.list();
-        main.send(Way.OUTAGE, place(wish("north", 100, reference)), Slip.Kind.FURTHER);
-        other.send(new Request.Book(List.of(wish("north", 380, ""), wish("north", 390, second))));
-        main.send(Way.OUTAGE, replace("north", 50));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 380", "north 390");
-        assertThat(lapsed()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -456,10 +354,5 @@ class RemaindersTest {
                 .singleElement()
                 .asString()
                 .contains("stands in place of");
-    }
-
-    private List<String> lapsed() {
-        Unfinished told = new Unfinished(main.setting(Way.CONFIRMED).view());
-        return Stream.concat(told.notes(), told.alerts()).toList();
     }
 }

@@ -40,19 +40,6 @@ class TellingTest {
     }
 
     @Test
-    void aWaitingBidThatIsWithdrawnTwiceWithNoReadIsListedAsWithdrawn() {
-        main.send(place(wish("north", 100, "a")));
-        auction.postpone();
-        main.list();
-        main.send(Way.NEVER_READ, withdraw("a"));
-        main.send(Way.OUTAGE, withdraw("a"));
-        main.resend();
-        assertThat(main.list()).containsExactly("north 100 withdrawn");
-        assertThat(main.bids().getFirst().remark()).isEmpty();
-        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).notes()).isEmpty();
-    }
-
-    @Test
     void aRepeatedWithdrawalThatIsDatedLateSparesALaterBid() {
         main.send(place(wish("north", 100, "a")));
         main.send(Way.NEVER_READ, withdraw("a"));
@@ -88,33 +75,6 @@ class TellingTest {
         main.resend();
         assertThat(auction.standing()).isEmpty();
         assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give it again");
-    }
-
-    @Test
-    void aChangeThatLosesAfterItsClockWasSetStaysInTheList() {
-        main.send(place(wish("north", 100, "a")));
-        other.send(replace("a", 190));
-        assertLosesWithAWarning(replace("a", 50));
-    }
-
-    @Test
-    void soDoesAWithdrawalOfALotWhoseBidIsOnAFurtherLine() {
-        main.list();
-        other.send(place(wish("north", 190, "").onLine("2")));
-        assertLosesWithAWarning(withdraw("north"));
-    }
-
-    /** The clock is wrong only while the request is given, so no read can tell when that was. */
-    private void assertLosesWithAWarning(Request request) {
-        main.aheadNs = Duration.ofMinutes(1).toNanos();
-        main.send(Way.OUTAGE, request);
-        main.aheadNs = 0;
-        main.resend();
-        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
-        assertThat(new Unordered(main.setting(Way.CONFIRMED).view()).warnings()).hasSize(1);
-        assertThat(verdicts(main.send(request))).containsExactly(Verdict.DONE);
-        assertThat(auction.standing()).doesNotContain("north 190");
-        assertThat(new Unordered(main.setting(Way.CONFIRMED).view()).warnings()).isEmpty();
     }
 
     @Test

@@ -265,27 +265,6 @@ class TwoMachinesTest {
     }
 
     @Test
-    void aChangeThatIsRenewedLeavesTheNewBidThatHasTakenItsLine() {
-        main.send(place(wish("north", 100, "a")));
-        Machine other = auction.machine();
-        other.send(withdraw("a"));
-        other.send(place(wish("north", 50, "b")));
-        Machine backup = main.backup();
-        assertThatThrownBy(() -> main.send(renewal(main, replace("a", 190)))).hasMessageContaining("was withdrawn");
-        // Only a mark can stop that bid if it is on its way to another line.
-        assertThat(verdicts(backup.send(renewal(backup, withdraw("a")))))
-                .containsExactly(backup.setting(Way.CONFIRMED).view().hasMarks() ? Verdict.DONE : Verdict.PASSED_OVER);
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    private static Request renewal(Machine machine, Request request) {
-        List<Outcome.Row> rows = machine.send(Way.OUTAGE, request);
-        Caveats none = new Caveats(Optional.empty(), Optional.empty(), List.of(), List.of());
-        return Renewal.pinned(
-                request, new Outcome(machine.setting(Way.OUTAGE).view().auction(), rows, none));
-    }
-
-    @Test
     void aBidFromAnOutageThatLostToAnEarlierOneIsNotPassedOver() {
         main.send(place("north", 100));
         auction.machine().send(place("east", 300));

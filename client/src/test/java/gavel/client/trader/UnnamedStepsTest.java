@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.wish;
-import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
@@ -17,18 +16,6 @@ import org.junit.jupiter.api.Test;
 
 /** Instructions for a book's steps that have no reference. */
 class UnnamedStepsTest {
-    @Test
-    void aResendKeepsTheAlertAboutAWithdrawalThatMissed() {
-        PaperAuction auction = new PaperAuction();
-        Machine main = auction.machine();
-        main.send(book(30, 20));
-        String slot = main.bids().getFirst().slot().toString();
-        auction.machine().send(book(30, 20));
-        main.send(Way.OUTAGE, withdraw(slot));
-        main.resend();
-        main.resend();
-        assertThat(new Unfinished(main.setting(Way.CONFIRMED).view()).alerts()).isNotEmpty();
-    }
 
     @Test
     void previewedWithdrawalsDoNotShowWhichPriceStayed() {

@@ -1,0 +1,104 @@
+package gavel.client.legacy;
+
+import gavel.client.trader.Ask;
+import gavel.client.trader.Fact;
+import gavel.client.trader.OwnBid;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
+import gavel.protocol.Money;
+import gavel.wire.Digest;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The {@link Undated} entries in one listing's outbox, until the folder has given something else for their lots. Most were sent at
+ * once, so they are entries like any other, but their revisions may be below those of earlier instructions. The rest were held
+ * back for a read, and are never sent.
+ */
+public final class OutageEntries {
+
+    private static final String NOT_SENT = "not sent: an earlier release held it back in an outage";
+
+    private final Digest auction;
+    private final int shard;
+    private final BooleanSupplier hasMarks;
+    private final Set<Digest> seen = new HashSet<>();
+    private final Map<Digest, Fact.Sealed> open = new LinkedHashMap<>();
+
+    /** @param hasMarks whether a mark names a bid in the listing */
+    public OutageEntries(Digest auction, int shard, BooleanSupplier hasMarks) {
+        this.auction = auction;
+        this.shard = shard;
+        this.hasMarks = hasMarks;
+    }
+
+    /** Takes each entry of the outbox, in the order of sealing. */
+    public void add(Fact.Sealed sealed) {
+        if (sealed.origin().undated().isEmpty()) {
+            open.values().removeIf(old -> sealed.entry().isMember(0) || old.lot().equals(sealed.lot()));
+        } else if (seen.add(slot(sealed))) {
+            open.values().removeIf(old -> old.lot().equals(sealed.lot()) && line(old).equals(line(sealed)));
+            open.put(slot(sealed), sealed);
+        }
+    }
+
+    /** Whether it is sure never to have left the machine: a further bid that might have doubled one on another line. */
+    public boolean wasHeldBack(Fact.Sealed sealed) {
+        return sealed.origin().undated().filter(it -> it.twins() > 0).isPresent()
+                && !line(sealed).equals(Line.FIRST)
+                && (KeySecrets.isOfAReference(sealed.entry().mark(0)) || !hasMarks.getAsBoolean());
+    }
+
+    /** The bids that were held back. */
+    public Stream<OwnBid> unsent() {
+        return open.values().stream().filter(this::wasHeldBack).map(this::unsent);
+    }
+
+    /** @param stands whether the account's bids are as the entry in this slot asks, or will be once it has a receipt */
+    public List<String> alerts(Predicate<Digest> stands) {
+        return open.values().stream()
+                .filter(sealed -> wasHeldBack(sealed) || !stands.test(slot(sealed)))
+                .map(sealed -> "your %s on %s was given in an outage with an earlier release, and %s: give it again if you still mean it, or else give another instruction for that lot"
+                        .formatted(
+                                sealed.amount().map(ask -> "bid of " + ask).orElse("withdrawal"),
+                                sealed.lot(),
+                                wasHeldBack(sealed) ? "was not sent" : "is not what stands"))
+                .distinct()
+                .toList();
+    }
+
+    private OwnBid unsent(Fact.Sealed sealed) {
+        Entries entry = sealed.entry();
+        return new OwnBid(
+                slot(sealed),
+                sealed.lot(),
+                line(sealed).toString(),
+                sealed.amount().map(Ask::price),
+                sealed.amount().flatMap(Ask::quantity),
+                Optional.empty(),
+                new Money(entry.depositCents(0)),
+                sealed.reference(),
+                OwnBid.State.EXCLUDED,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(NOT_SENT));
+    }
+
+    private Digest slot(Fact.Sealed sealed) {
+        return sealed.entry().slot(auction, shard, 0);
+    }
+
+    private Line line(Fact.Sealed sealed) {
+        return sealed.entry().line(0, slot(sealed));
+    }
+}

@@ -1,0 +1,85 @@
+package gavel.client.trader;
+
+import gavel.client.trader.Survey.Depth;
+import gavel.client.trader.Survey.Reading;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The second half of a {@link Command}: it sends what is stored, reads again, and says what stands. */
+record Delivery(OwnAuction auction, Request request, Command.Stored stored, Progress progress, Duration patience) {
+
+    /** How long a read is waited for if no validator has answered the entries. */
+    private static final Duration BRIEF = Duration.ofSeconds(1);
+
+    /** Throws {@link BookNotSet} for a book that is sure not to count. */
+    Outcome deliver() {
+        return stored.planned().together() ? deliverBook() : deliverSingly();
+    }
+
+    private Outcome deliverSingly() {
+        List<Word> words = Stream.concat(stored.sealed().stream(), stored.planned().resends().stream())
+                .toList();
+        auction.sender.send(words, progress, patience);
+        CompletableFuture<Reading> read = startRead();
+        // An answer shows that validators are there, and then a true word is worth the wait.
+        boolean answered = auction.look(
+                _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
+        Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, BRIEF);
+        Outcome outcome = judge(reading, reading.doubt(), Optional.empty());
+        if (reading.shortfall().isPresent() || outcome.conclusion() != Outcome.Conclusion.UNCONFIRMED) {
+            return outcome;
+        }
+        // Another thread's later word may be on its way. Its receipt settles this one too.
+        Set<String> lots = lots();
+        auction.sender.awaitOthers(word -> lots.contains(word.id.lot()) && !words.contains(word), patience);
+        return judge(reading, reading.doubt(), Optional.empty());
+    }
+
+    private Outcome deliverBook() {
+        Optional<Committing.Sent> sent =
+                stored.commit().map(new Committing(auction, stored.sealed(), progress, patience)::send);
+        CompletableFuture<Reading> read = startRead();
+        auction.sweptBooks.cutShort();
+        Reading reading = Survey.awaitOnAnyLine(read, patience);
+        Optional<String> doubt = sent.flatMap(it -> auction.look(it::doubt))
+                .or(() -> reading.doubt().map(why -> "the book could not be read back, since " + why));
+        return judge(reading, doubt, sent.map(Committing.Sent::slot));
+    }
+
+    /** A request that did not wait for the folder to catch up does not wait for that now. */
+    private CompletableFuture<Reading> startRead() {
+        return stored.timing().read()
+                ? auction.survey.start(Depth.WHOLE)
+                : auction.survey.startAround(
+                        stored.planned().together() ? Set.of() : lots(),
+                        stored.timing().revision());
+    }
+
+    private Set<String> lots() {
+        return stored.planned().steps().stream().map(Plan.Step::lot).collect(Collectors.toSet());
+    }
+
+    private Outcome judge(Reading reading, Optional<String> doubt, Optional<Digest> commit) {
+        auction.sender.collect();
+        List<String> unwritten = auction.trader.stores.flush();
+        boolean isBook = stored.planned().together();
+        return auction.look(view -> {
+            Verdicts verdicts = new Verdicts(
+                    Optional.of(request),
+                    stored.planned(),
+                    isBook ? List.of() : stored.sealed(),
+                    view,
+                    doubt,
+                    auction.trader.client.clock().strays());
+            Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten)
+                    .orInDoubt(isBook ? doubt : verdicts.unconfirmedBeside());
+            return new Outcome(view.auction(), verdicts.rows(), caveats, commit);
+        });
+    }
+}
