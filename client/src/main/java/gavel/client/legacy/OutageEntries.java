@@ -3,10 +3,10 @@ package gavel.client.legacy;
 import gavel.client.trader.Ask;
 import gavel.client.trader.Fact;
 import gavel.client.trader.OwnBid;
+import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
-import gavel.protocol.Money;
 import gavel.wire.Digest;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,20 +41,21 @@ public final class OutageEntries {
     }
 
     /** Takes each entry of the outbox, in the order of sealing. */
-    public void add(Fact.Sealed sealed) {
-        if (sealed.origin().undated().isEmpty()) {
-            open.values().removeIf(old -> sealed.entry().isMember(0) || old.lot().equals(sealed.lot()));
-        } else if (seen.add(slot(sealed))) {
-            open.values().removeIf(old -> old.lot().equals(sealed.lot()) && line(old).equals(line(sealed)));
-            open.put(slot(sealed), sealed);
+    public void add(Fact.Sealed own) {
+        if (own.origin().undated().isEmpty()) {
+            open.values().removeIf(old -> own.entry().isMember(0) || old.lot().equals(own.lot()));
+        } else if (seen.add(slot(own))) {
+            open.values()
+                    .removeIf(old -> old.lot().equals(own.lot()) && line(old).equals(line(own)));
+            open.put(slot(own), own);
         }
     }
 
     /** Whether it is sure never to have left the machine: a further bid that might have doubled one on another line. */
-    public boolean wasHeldBack(Fact.Sealed sealed) {
-        return sealed.origin().undated().filter(it -> it.twins() > 0).isPresent()
-                && !line(sealed).equals(Line.FIRST)
-                && (KeySecrets.isOfAReference(sealed.entry().mark(0)) || !hasMarks.getAsBoolean());
+    public boolean wasHeldBack(Fact.Sealed own) {
+        return own.origin().undated().filter(it -> it.twins() > 0).isPresent()
+                && !line(own).equals(Line.FIRST)
+                && (KeySecrets.isOfAReference(own.entry().mark(0)) || !hasMarks.getAsBoolean());
     }
 
     /** The bids that were held back. */
@@ -65,27 +66,28 @@ public final class OutageEntries {
     /** @param stands whether the account's bids are as the entry in this slot asks, or will be once it has a receipt */
     public List<String> alerts(Predicate<Digest> stands) {
         return open.values().stream()
-                .filter(sealed -> wasHeldBack(sealed) || !stands.test(slot(sealed)))
-                .map(sealed -> "your %s on %s was given in an outage with an earlier release, and %s: give it again if you still mean it, or else give another instruction for that lot"
-                        .formatted(
-                                sealed.amount().map(ask -> "bid of " + ask).orElse("withdrawal"),
-                                sealed.lot(),
-                                wasHeldBack(sealed) ? "was not sent" : "is not what stands"))
+                .filter(own -> wasHeldBack(own) || !stands.test(slot(own)))
+                .map(own ->
+                        "your %s on %s was given in an outage with an earlier release, and %s: give it again if you still mean it, or else give another instruction for that lot"
+                                .formatted(
+                                        own.amount().map(ask -> "bid of " + ask).orElse("withdrawal"),
+                                        own.lot(),
+                                        wasHeldBack(own) ? "was not sent" : "is not what stands"))
                 .distinct()
                 .toList();
     }
 
-    private OwnBid unsent(Fact.Sealed sealed) {
-        Entries entry = sealed.entry();
+    private OwnBid unsent(Fact.Sealed own) {
+        Entries entry = own.entry();
         return new OwnBid(
-                slot(sealed),
-                sealed.lot(),
-                line(sealed).toString(),
-                sealed.amount().map(Ask::price),
-                sealed.amount().flatMap(Ask::quantity),
+                slot(own),
+                own.lot(),
+                line(own).toString(),
+                own.amount().map(Ask::price),
+                own.amount().flatMap(Ask::quantity),
                 Optional.empty(),
                 new Money(entry.depositCents(0)),
-                sealed.reference(),
+                own.reference(),
                 OwnBid.State.EXCLUDED,
                 Optional.empty(),
                 Optional.empty(),
@@ -94,11 +96,11 @@ public final class OutageEntries {
                 Optional.of(NOT_SENT));
     }
 
-    private Digest slot(Fact.Sealed sealed) {
-        return sealed.entry().slot(auction, shard, 0);
+    private Digest slot(Fact.Sealed own) {
+        return own.entry().slot(auction, shard, 0);
     }
 
-    private Line line(Fact.Sealed sealed) {
-        return sealed.entry().line(0, slot(sealed));
+    private Line line(Fact.Sealed own) {
+        return own.entry().line(0, slot(own));
     }
 }
