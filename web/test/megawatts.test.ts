@@ -51,7 +51,17 @@ const table = (...command: string[]) => market.gavel(...command, "--auction", au
 
 async function hold(name: string, close: string, disclosure: string): Promise<Hex> {
   const { client } = market;
-  const terms = ["--name", name, "--close", close, "--ties", "equal", "--disclosure", disclosure, "--allow=past,resale"];
+  const terms = [
+    "--name",
+    name,
+    "--close",
+    close,
+    "--ties",
+    "equal",
+    "--disclosure",
+    disclosure,
+    "--allow=past,resale",
+  ];
   await market.gavel("exchange", "list", market.file("lots.csv", LOTS), ...terms);
   const { id } = await client.auction(name);
   for (const [account, lot, amountCents, megawatts] of BIDS) {

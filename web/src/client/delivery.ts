@@ -3,7 +3,7 @@ import type { Entry } from "./entry.ts";
 import type { Reason } from "./records.ts";
 import type { Rota } from "./rota.ts";
 import { untaken } from "./sealer.ts";
-import { type Fate, Unsent, type Validator } from "./validator.ts";
+import { type Fate, Lost, Unsent, type Validator } from "./validator.ts";
 
 const UNKNOWN: Fate<Reason> = { type: "unknown" };
 const ABOUT_VALIDATOR: Reason[] = ["busy", "no_quorum", "not_ready"];
@@ -45,7 +45,7 @@ export class Parcel {
 
 /**
  * Takes one request's worth of entries, of one auction and shard, to their fates. Each validator takes them once at
- * most. When one fails the next is asked at once, and when they are slow, more are asked beside them. While one holds the
+ * most on a connection that works. When one fails the next is asked at once, and when they are slow, more are asked beside them. While one holds the
  * entries, only a much quicker one may take a copy, so in an overload they wait for their turn in a single queue.
  */
 export class Delivery {
@@ -114,7 +114,12 @@ export class Delivery {
         onNotice: () => this.holders.add(validator),
         withinMs,
       })
-      .catch((error) => (error instanceof Unsent ? [] : entries.map(() => UNKNOWN)));
+      .catch((error) => {
+        if (error instanceof Lost) {
+          this.unasked.unshift(validator);
+        }
+        return error instanceof Unsent ? [] : entries.map(() => UNKNOWN);
+      });
     this.flying.delete(validator);
     this.holders.delete(validator);
     this.crowded =

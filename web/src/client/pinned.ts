@@ -2,17 +2,28 @@
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { type ClientHttp2Session, type ClientHttp2Stream, connect as speakHttp2 } from "node:http2";
+import { createConnection } from "node:net";
 import { connect } from "node:tls";
 import type { Member } from "./cluster.ts";
 import { check } from "./codec.ts";
 import { authority, throughProxy } from "./proxy.ts";
+import { SilenceWatch, Uplink } from "./silence.ts";
 import { renewableTimeout } from "./timeout.ts";
-import { TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
+import { Lost, TIMEOUT_MS, type Transport, Unsent, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";
 
 const MAX_REPLY_BYTES = 32 << 20;
 /** A NAT may forget a quiet connection and tell neither end, so one that has been quiet this long is not used again. */
 const QUIET_MS = 15_000;
 const CONNECT_MS = 4_000;
+
+const uplink = new Uplink();
+
+type Request = Parameters<Transport> extends [number, ...infer Rest] ? Rest : never;
+
+interface Opened {
+  session: ClientHttp2Session;
+  bytesRead(): number;
+}
 
 async function content(reply: ClientHttp2Stream, onChunk: () => void): Promise<Uint8Array> {
   const chunks: Buffer[] = [];
@@ -27,7 +38,7 @@ async function content(reply: ClientHttp2Stream, onChunk: () => void): Promise<U
 }
 
 /** Sends nothing until the other end has shown the key that the cluster file pins for this member. */
-async function open(member: Member, shard: number): Promise<ClientHttp2Session> {
+async function open(member: Member, shard: number): Promise<Opened> {
   const endpoint = member.endpoints[shard];
   check(endpoint !== undefined, `${member.name} has no shard ${shard}`);
   const { host, apiPort: port } = endpoint;
@@ -35,12 +46,12 @@ async function open(member: Member, shard: number): Promise<ClientHttp2Session> 
   const unreachable = (cause: Error) => {
     throw new Unsent(`${member.name} cannot be reached: ${cause.message}`, { cause });
   };
-  const tunnel = await throughProxy(host, port, signal).catch(unreachable);
+  const line = (await throughProxy(host, port, signal).catch(unreachable)) ?? createConnection(port, host);
   // No authority signs a validator's certificate. The pin takes its place.
   const socket = connect({
     host,
     port,
-    ...(tunnel && { socket: tunnel }),
+    socket: line,
     minVersion: "TLSv1.3",
     rejectUnauthorized: false,
     ALPNProtocols: ["h2"],
@@ -61,25 +72,47 @@ async function open(member: Member, shard: number): Promise<ClientHttp2Session> 
     () => {},
   );
   session.setTimeout(QUIET_MS, () => session.close());
-  return session;
+  return { session, bytesRead: () => line.bytesRead };
 }
 
-/** One process's connection, opened when it is needed. It keeps the program alive only while a request is under way. */
-class Connection {
-  private session: Promise<ClientHttp2Session> | undefined;
+/** One connection, from its handshake to its end. It keeps the program alive only while a request is under way. */
+class Link {
+  readonly watch: SilenceWatch;
+  private readonly session: ClientHttp2Session;
+  private readonly openedMs = performance.now();
   private requests = 0;
+  private isDead = false;
 
-  constructor(private readonly open: () => Promise<ClientHttp2Session>) {}
+  constructor({ session, bytesRead }: Opened, dial: () => Promise<Link>, onReplaced: (by: Link) => void) {
+    this.session = session;
+    session.unref();
+    this.watch = new SilenceWatch(uplink, {
+      bytesRead,
+      ping: () => void (session.destroyed || session.ping(() => {})),
+      dialRival: async () => {
+        const rival = await dial();
+        const takeOver = () => {
+          rival.watch.succeed(this.watch);
+          onReplaced(rival);
+          this.isDead = true;
+          session.destroy(new Error("the connection has died"));
+        };
+        return { takeOver, close: () => rival.session.destroy() };
+      },
+    });
+  }
 
-  async request(
-    path: string,
-    body?: Uint8Array,
-    authorization?: string,
-    onNotice?: () => void,
-    onPart?: () => boolean,
-  ): ReturnType<Transport> {
-    const session = await this.live();
+  get isOpen(): boolean {
+    return !this.session.closed && !this.session.destroyed;
+  }
+
+  /** @param madeMs when the request was first made. A connection that is older may have been dead by then */
+  async request(madeMs: number, ...[path, body, authorization, onNotice, onPart]: Request): ReturnType<Transport> {
+    const { session } = this;
     const { signal, renew, cancel } = renewableTimeout(TIMEOUT_MS);
+    const holdMs = Number(/[?&]waitMs=(\d+)/.exec(path)?.[1] ?? 0);
+    const ended = this.watch.begin({ askedMs: performance.now(), holdMs, bodyBytes: body?.length ?? 0 });
+    let status = 0;
     this.requests++;
     session.ref();
     try {
@@ -91,42 +124,77 @@ class Connection {
         "gavel-notice": onNotice && "1",
       };
       const stream = session.request(headers, { signal, endStream: false });
-      let status = 0;
       let withoutQuorum = false;
       stream.on("response", (reply) => {
         status = reply[":status"] ?? 0;
         withoutQuorum = WITHOUT_QUORUM in reply;
         onNotice?.();
       });
-      const reply = await content(stream.end(body), () => onPart?.() && renew());
+      const reply = await content(stream.end(body), () => {
+        if (onPart?.()) {
+          uplink.fullMs = performance.now();
+          renew();
+        }
+      });
       if (status === 0) {
         throw new Error("the connection closed before the reply");
       }
       return { status, body: reply, withoutQuorum };
-    } catch (error) {
+    } catch (cause) {
       session.close();
-      throw error;
+      const wasDead = this.isDead || (status === 0 && !signal.aborted && this.openedMs < madeMs);
+      throw wasDead ? new Lost("the connection has died", { cause }) : cause;
     } finally {
       cancel();
+      ended();
       if (--this.requests === 0) {
         session.unref();
       }
     }
   }
+}
 
-  private async live(): Promise<ClientHttp2Session> {
-    const known = this.session;
-    const session = await known;
-    if (session && !session.closed && !session.destroyed) {
-      return session;
+/** The way to one process. It opens a connection when one is needed. */
+class Connection {
+  private link: Promise<Link> | undefined;
+
+  constructor(private readonly open: () => Promise<Opened>) {}
+
+  /** Whoever listens for a notice must know of each copy that may have arrived, so only other requests are repeated. */
+  async request(...request: Request): ReturnType<Transport> {
+    const [, , , onNotice] = request;
+    const madeMs = performance.now();
+    for (;;) {
+      try {
+        return await (await this.live()).request(madeMs, ...request);
+      } catch (error) {
+        if (onNotice || !(error instanceof Lost)) {
+          throw error;
+        }
+      }
     }
-    if (this.session === known || this.session === undefined) {
-      this.session = this.open().catch((error) => {
-        this.session = undefined;
+  }
+
+  private async dial(): Promise<Link> {
+    const replace = (by: Link) => {
+      this.link = Promise.resolve(by);
+    };
+    return new Link(await this.open(), () => this.dial(), replace);
+  }
+
+  private async live(): Promise<Link> {
+    const known = this.link;
+    const link = await known;
+    if (link?.isOpen) {
+      return link;
+    }
+    if (this.link === known || this.link === undefined) {
+      this.link = this.dial().catch((error) => {
+        this.link = undefined;
         throw error;
       });
     }
-    return this.session;
+    return this.link;
   }
 }
 

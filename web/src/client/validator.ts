@@ -49,6 +49,9 @@ export type Transport = (
 /** What a transport throws if it is sure that no byte of the request left. */
 export class Unsent extends Error {}
 
+/** What a transport throws if the connection was dead, and a new one may work. The request may have arrived. */
+export class Lost extends Error {}
+
 export type Fate<Why = Reason | "misdated"> =
   | { type: "acknowledged"; receipt: Receipt; rank: Rank }
   /** `misdated` is the client's own reason. It has sent nothing, because this machine's stopwatch had strayed from the validators' time. */

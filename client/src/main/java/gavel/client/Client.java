@@ -118,7 +118,7 @@ public final class Client implements AutoCloseable {
         });
     }
 
-    /** One request to one process, with no retry. */
+    /** One request to one process, which is repeated only if its connection turns out to be dead. */
     CompletableFuture<Reply> call(int validator, int shard, Call call) {
         if (!cluster().has(validator)) {
             throw new IllegalArgumentException(
@@ -126,13 +126,16 @@ public final class Client implements AutoCloseable {
         }
         Links links = links(shard);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        loop.execute(() -> links.to(validator)
-                .submit(
-                        call,
-                        () -> {},
-                        reply::complete,
-                        cause -> reply.completeExceptionally(new ClusterException(
-                                false, "validator " + validator + " did not answer: " + cause.getMessage()))));
+        loop.execute(() -> {
+            var _ = links.to(validator).call(call).whenComplete((answer, cause) -> {
+                if (cause == null) {
+                    reply.complete(answer);
+                } else {
+                    reply.completeExceptionally(new ClusterException(
+                            false, "validator " + validator + " did not answer: " + cause.getMessage()));
+                }
+            });
+        });
         return reply;
     }
 

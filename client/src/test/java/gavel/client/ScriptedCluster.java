@@ -25,8 +25,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -36,6 +39,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.ReferenceCountUtil;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -179,6 +183,32 @@ public final class ScriptedCluster implements AutoCloseable {
 
     void stop(int validator) {
         servers.get(validator - 1).close().awaitUninterruptibly();
+    }
+
+    /**
+     * Plays a router that forgets the open connections and tells neither end. New ones work.
+     *
+     * @param resets whether it answers their next packet with a reset, or else with nothing
+     */
+    void forgetConnections(boolean resets) {
+        servers.stream()
+                .flatMap(ChannelGroup::stream)
+                .filter(channel -> channel.parent() != null)
+                .forEach(channel -> channel.pipeline().addFirst(new ChannelDuplexHandler() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object bytes) {
+                        ReferenceCountUtil.release(bytes);
+                        if (resets) {
+                            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+                            var _ = context.close();
+                        }
+                    }
+
+                    @Override
+                    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise written) {
+                        ReferenceCountUtil.release(bytes);
+                    }
+                }));
     }
 
     List<Integer> validatorsAsked() {

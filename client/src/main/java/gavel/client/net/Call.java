@@ -1,6 +1,9 @@
 package gavel.client.net;
 
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One request: a POST if it has a body, and otherwise a GET.
@@ -9,6 +12,7 @@ import java.util.Optional;
  */
 public record Call(String path, Optional<byte[]> body, Optional<String> authorization, int mostReplyBytes) {
     private static final int MOST_REPLY_BYTES = 64 << 20;
+    private static final Pattern HOLD = Pattern.compile("[?&]waitMs=(\\d+)");
 
     public static Call get(String path) {
         return new Call(path, Optional.empty(), Optional.empty(), MOST_REPLY_BYTES);
@@ -24,5 +28,11 @@ public record Call(String path, Optional<byte[]> body, Optional<String> authoriz
 
     public Call answeredIn(int mostBytes) {
         return new Call(path, body, authorization, mostBytes);
+    }
+
+    /** How long a long poll lets the validator wait for news. */
+    long holdNs() {
+        Matcher hold = HOLD.matcher(path);
+        return hold.find() ? TimeUnit.MILLISECONDS.toNanos(Long.parseLong(hold.group(1))) : 0;
     }
 }

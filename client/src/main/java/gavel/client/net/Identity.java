@@ -14,9 +14,9 @@ public record Identity(Cluster cluster, String account, SigningKey key) {
 
     /** No bid waits for this, and a connection on which it fails works all the same. */
     void proveOn(Link link) {
-        var _ = link.call(Call.get(Urls.CONNECTION))
+        var _ = link.call(Call.get(Urls.CONNECTION), false)
                 .thenApply(reply -> reply.as(AccountProof.Challenge.class))
                 .thenApply(challenge -> AccountProof.sign(cluster, link.validator(), challenge, account, key))
-                .thenCompose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof))));
+                .thenCompose(proof -> link.call(Call.post(Urls.CONNECTION, Wire.encode(proof)), false));
     }
 }

@@ -1,15 +1,16 @@
 package gavel.client.net;
 
+import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to one process, from its dialling to its end. It speaks {@link Frames}, and belongs to one {@link Loop}. */
@@ -31,7 +34,23 @@ public final class Link {
 
     private static final Call PING = Call.get(Frames.PING);
 
-    private record Request(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {}
+    /** @param repeatable whether it moves to a new connection if this one turns out to be dead */
+    private record Request(
+            Call call,
+            boolean repeatable,
+            long askedNs,
+            Runnable onNotice,
+            Consumer<Reply> onReply,
+            Consumer<Throwable> onFailure) {
+        boolean isPing() {
+            return call.path().equals(Frames.PING);
+        }
+
+        SilenceWatch.Wait asWait() {
+            return new SilenceWatch.Wait(
+                    askedNs, call.holdNs(), call.body().map(body -> body.length).orElse(0));
+        }
+    }
 
     private final Links links;
     private final int validator;
@@ -39,13 +58,21 @@ public final class Link {
     private final Queue<Request> unsent = new ArrayDeque<>(1);
     private final Map<Integer, Request> unanswered = new HashMap<>(2);
     private @Nullable Channel channel;
+    private @Nullable SilenceWatch silence;
     private @Nullable Throwable ended;
     private Timer watch = Timer.NONE;
     private int lastId;
+
+    /** The requests without an answer, pings aside. */
+    private int waiting;
+
     private boolean writeDue;
     private boolean stirred;
     private boolean midReply;
     private long readNs;
+
+    /** When it opened, or last sent a part of a reply. */
+    private long spokeNs;
 
     Link(Links links, int validator, CompletableFuture<Channel> dialling) {
         this.links = links;
@@ -62,24 +89,26 @@ public final class Link {
         return channel != null;
     }
 
-    /** Completes on the loop, and fails if the connection does. */
+    /**
+     * Completes on the loop. If this connection turns out to be dead, the validator is asked again on a new one, so the
+     * call must be safe to repeat. It fails at any other end of the connection.
+     */
     public CompletableFuture<Reply> call(Call call) {
-        CompletableFuture<Reply> reply = new CompletableFuture<>();
-        submit(call, () -> {}, reply::complete, reply::completeExceptionally);
-        return reply;
+        return call(call, true);
     }
 
-    /** The same with callbacks, none of which runs before this has returned. Only entries get a notice. */
+    /**
+     * Asks on this connection alone, for a caller that must know of each copy that may have arrived. No callback runs
+     * before this has returned. Only entries get a notice.
+     */
     public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
-        Throwable cause = ended;
-        if (cause != null) {
-            links.loop().execute(() -> onFailure.accept(cause));
-            return;
-        }
-        stirred |= isIdle();
-        unsent.add(new Request(call, onNotice, onReply, onFailure));
-        watchSoon();
-        writeSoon();
+        add(new Request(call, false, System.nanoTime(), onNotice, onReply, onFailure));
+    }
+
+    CompletableFuture<Reply> call(Call call, boolean repeatable) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        add(new Request(call, repeatable, System.nanoTime(), () -> {}, reply::complete, reply::completeExceptionally));
+        return reply;
     }
 
     void ping() {
@@ -87,7 +116,25 @@ public final class Link {
     }
 
     boolean isReceiving() {
-        return midReply && System.nanoTime() - readNs < LONGEST_GAP_NS;
+        return isReceiving(LONGEST_GAP_NS);
+    }
+
+    boolean isReceiving(long longestGapNs) {
+        return midReply && System.nanoTime() - readNs < longestGapNs;
+    }
+
+    void suspect() {
+        if (silence != null) {
+            silence.suspect();
+        }
+    }
+
+    /** Ends a dead connection, whose place {@code successor} has taken. */
+    void yieldTo(Link successor) {
+        if (silence != null && successor.silence != null) {
+            successor.silence.succeed(silence);
+        }
+        end(new IOException("the connection has died"), _ -> true);
     }
 
     /** It counts as having just answered. */
@@ -108,7 +155,13 @@ public final class Link {
                 var _ = opened.close();
             } else {
                 channel = opened;
-                opened.pipeline().addLast(new Replies());
+                spokeNs = System.nanoTime();
+                Watched watched = new Watched();
+                silence = new SilenceWatch(links, links.redials(), watched);
+                opened.pipeline().addFirst(watched).addLast(new Replies());
+                if (waiting > 0) {
+                    silence.onAsked(true);
+                }
                 writeSoon();
                 Loop.run(() -> links.opened(this));
             }
@@ -116,7 +169,29 @@ public final class Link {
     }
 
     void close() {
-        end(new IOException("the connection was closed"));
+        lose(new IOException("the connection was closed"));
+    }
+
+    private void add(Request request) {
+        Throwable cause = ended;
+        if (cause != null) {
+            links.loop().execute(() -> request.onFailure().accept(cause));
+            return;
+        }
+        stirred |= request.isPing() ? isIdle() : waiting == 0;
+        unsent.add(request);
+        if (!request.isPing()) {
+            waiting++;
+            if (silence != null) {
+                silence.onAsked(waiting == 1);
+            }
+        }
+        watchSoon();
+        writeSoon();
+    }
+
+    private Stream<Request> requests() {
+        return Stream.concat(unanswered.values().stream(), unsent.stream());
     }
 
     private boolean isIdle() {
@@ -162,7 +237,11 @@ public final class Link {
             request.onNotice().run();
         } else {
             unanswered.remove(head.id());
-            stirred = true;
+            if (!request.isPing()) {
+                waiting--;
+            }
+            // A validator that answers only pings must not keep a request for ever.
+            stirred |= !request.isPing() || waiting == 0;
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));
         }
@@ -185,21 +264,72 @@ public final class Link {
         }
     }
 
+    /** A connection that has said nothing since a request was made may have been dead before it, so that one is repeated. */
+    private void lose(Throwable cause) {
+        end(cause, request -> isOpen() && request.askedNs() - spokeNs > 0);
+    }
+
     private void end(Throwable cause) {
+        end(cause, _ -> false);
+    }
+
+    private void end(Throwable cause, Predicate<Request> deservesAnotherTry) {
         if (ended != null) {
             return;
         }
         ended = cause;
         watch.cancel();
-        List<Request> lost = new ArrayList<>(unanswered.values());
-        lost.addAll(unsent);
+        if (silence != null) {
+            silence.stop();
+        }
+        List<Request> lost = requests().toList();
         unanswered.clear();
         unsent.clear();
-        lost.forEach(request -> links.loop().execute(() -> request.onFailure().accept(cause)));
+        for (Request request : lost) {
+            links.loop().execute(() -> {
+                if (request.repeatable() && deservesAnotherTry.test(request) && !links.isClosed()) {
+                    links.to(validator).add(request);
+                } else {
+                    request.onFailure().accept(cause);
+                }
+            });
+        }
         if (channel != null) {
             var _ = channel.close();
         }
         links.forget(this);
+    }
+
+    /** It sits below TLS, where one record can take seconds on a slow line. */
+    private final class Watched extends ChannelInboundHandlerAdapter implements SilenceWatch.Connection {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            Objects.requireNonNull(silence).onHeard();
+            context.fireChannelRead(bytes);
+        }
+
+        @Override
+        public List<SilenceWatch.Wait> waits() {
+            return requests()
+                    .filter(request -> !request.isPing())
+                    .map(Request::asWait)
+                    .toList();
+        }
+
+        @Override
+        public boolean isCrowdedOut() {
+            return links.isLineFull();
+        }
+
+        @Override
+        public void ping() {
+            submit(PING, () -> {}, _ -> {}, _ -> {});
+        }
+
+        @Override
+        public CompletableFuture<SilenceWatch.Rival> dialRival() {
+            return links.dialRivalOf(Link.this);
+        }
     }
 
     private final class Replies extends ByteToMessageDecoder {
@@ -209,6 +339,7 @@ public final class Link {
                 in.skipBytes(in.readableBytes());
                 return;
             }
+            spokeNs = System.nanoTime();
             Optional<Frames.ReplyHead> head = Frames.ReplyHead.read(in, Link.this::mostReplyBytes);
             if (head.isPresent()) {
                 byte[] body = new byte[head.get().bodyBytes()];
@@ -227,7 +358,7 @@ public final class Link {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-            end(Objects.requireNonNullElse(error.getCause(), error));
+            lose(Objects.requireNonNullElse(error.getCause(), error));
         }
 
         @Override

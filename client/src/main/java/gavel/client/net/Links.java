@@ -1,10 +1,13 @@
 package gavel.client.net;
 
+import gavel.client.policy.Redials;
 import gavel.client.policy.Routes;
+import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.client.policy.Transport;
 import gavel.client.policy.Upkeep;
 import gavel.protocol.Cluster;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -13,12 +16,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One client's real connections to the processes of one shard, opened as its policy says. It belongs to one {@link Loop}. */
 public final class Links implements Transport {
+    private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Dialer dialer;
     private final Loop loop;
     private final int shard;
@@ -28,6 +34,7 @@ public final class Links implements Transport {
     private final LongSupplier wallNs;
     private final Routes routes;
     private final Upkeep upkeep;
+    private final Redials redials;
     private final Map<Integer, Link> links = new HashMap<>();
     private Optional<Identity> identity = Optional.empty();
 
@@ -49,6 +56,7 @@ public final class Links implements Transport {
         this.liars = cluster.overlap() - 1;
         this.routes = new Routes(cluster, this);
         this.upkeep = new Upkeep(routes, standing);
+        this.redials = new Redials(this);
     }
 
     public Loop loop() {
@@ -145,14 +153,7 @@ public final class Links implements Transport {
 
     @Override
     public void dial(int validator) {
-        Link link = new Link(
-                this,
-                validator,
-                isClosed()
-                        ? CompletableFuture.failedFuture(new IOException("the client is closed"))
-                        : dialer.dial(validator, shard, loop));
-        links.put(validator, link);
-        link.start();
+        var _ = link(validator, connect(validator));
         upkeep.start();
     }
 
@@ -164,6 +165,34 @@ public final class Links implements Transport {
     @Override
     public void hangUp(int validator) {
         Objects.requireNonNull(links.remove(validator)).close();
+    }
+
+    Redials redials() {
+        return redials;
+    }
+
+    boolean isLineFull() {
+        return links.values().stream()
+                        .filter(link -> link.isReceiving(SECOND_NS))
+                        .count()
+                > liars;
+    }
+
+    CompletableFuture<SilenceWatch.Rival> dialRivalOf(Link silent) {
+        return connect(silent.validator()).thenApply(channel -> new SilenceWatch.Rival() {
+            @Override
+            public void takeOver() {
+                if (channel.isActive()) {
+                    silent.yieldTo(link(silent.validator(), CompletableFuture.completedFuture(channel)));
+                    links.values().forEach(Link::suspect);
+                }
+            }
+
+            @Override
+            public void close() {
+                var _ = channel.close();
+            }
+        });
     }
 
     void opened(Link link) {
@@ -183,6 +212,19 @@ public final class Links implements Transport {
         if (links.remove(link.validator(), link)) {
             routes.onEnded(link.validator());
         }
+    }
+
+    private CompletableFuture<Channel> connect(int validator) {
+        return isClosed()
+                ? CompletableFuture.failedFuture(new IOException("the client is closed"))
+                : dialer.dial(validator, shard, loop);
+    }
+
+    private Link link(int validator, CompletableFuture<Channel> dialling) {
+        Link link = new Link(this, validator, dialling);
+        links.put(validator, link);
+        link.start();
+        return link;
     }
 
     private boolean isCurrent(Link link) {
