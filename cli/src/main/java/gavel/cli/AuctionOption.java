@@ -102,7 +102,7 @@ public final class AuctionOption {
         return current(client);
     }
 
-    /** Takes the auctions from the cluster, or in an outage from the folder, so that a change can still be stored. */
+    /** Takes the auctions from the cluster, or in an outage from the folder, so that the stored bids can still be listed. */
     private void recall(Client client, Trader trader) {
         try {
             chooseAmong(client, doubt -> {

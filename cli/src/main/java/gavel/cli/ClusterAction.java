@@ -141,7 +141,7 @@ public abstract class ClusterAction extends Action {
         if (!(failure instanceof Failure.EarlierAuction) || known.size() == 1) {
             if (refusalIsInDoubt) {
                 note(OUT_OF_DATE);
-                // To a trader, 3 would say that a command with a mistake is stored and may yet count.
+                // To a trader, 3 would say that a command with a mistake may yet count.
                 if (Errors.explain(failure).exit() != Exit.BAD_INPUT) {
                     throw new Failure(Exit.UNAVAILABLE, String.valueOf(failure.getMessage()));
                 }

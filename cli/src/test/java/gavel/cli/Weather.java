@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -54,8 +53,6 @@ final class Weather implements SocketWatcher {
         LATE_READ,
         /** They list them only until an entry reaches them. */
         NO_READ_BACK,
-        /** They are too busy to list the account's entries until the command has found that it cannot do without. */
-        BUSY,
         /** A read of the account's entries is lost on its way, so its sender waits. */
         LOST_READ,
         /** They answer nothing, and entries are held. */
@@ -97,8 +94,6 @@ final class Weather implements SocketWatcher {
     private final Set<Held> everHeld = ConcurrentHashMap.newKeySet();
     private final Set<Host> proposers = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch apart = new CountDownLatch(0);
-    private volatile CompletableFuture<Void> awaited = CompletableFuture.allOf();
-    private volatile CompletableFuture<Void> meanwhile = awaited;
     private volatile boolean hasEntry;
     private volatile boolean hasCommitted;
     private volatile Thread trader = Thread.currentThread();
@@ -143,10 +138,6 @@ final class Weather implements SocketWatcher {
         }
         Matcher read = READ.matcher(address);
         if (read.matches() && faults.contains(Fault.LOST_READ)) {
-            return false;
-        }
-        if (read.matches() && faults.contains(Fault.BUSY) && !hasBeenAwaited()) {
-            request.fail(503, "it is busy", new byte[0]);
             return false;
         }
         boolean early = faults.contains(Fault.LIAR_AHEAD);
@@ -249,20 +240,6 @@ final class Weather implements SocketWatcher {
             hasCommitted = true;
         }
         return hasCommitted;
-    }
-
-    private boolean hasBeenAwaited() {
-        if (traderIsIn("awaitUnlessInOutage")) {
-            awaited.complete(null);
-            return meanwhile.isDone();
-        }
-        return false;
-    }
-
-    /** Validators that are {@link Fault#BUSY} stay so until this is done. It begins once the command waits for them. */
-    void whileAwaited(Runnable work) {
-        awaited = new CompletableFuture<>();
-        meanwhile = awaited.thenRunAsync(work, Thread::startVirtualThread);
     }
 
     private boolean traderIsIn(String method) {

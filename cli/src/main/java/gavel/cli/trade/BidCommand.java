@@ -147,7 +147,8 @@ public final class BidCommand {
                 note("A bid that is waiting counts only once you give 'gavel bid again --auction %s'."
                         .formatted(auction.name()));
             }
-            return tell(statement.caveats());
+            tell(statement.caveats());
+            return exit(statement.conclusion());
         }
     }
 

@@ -117,7 +117,7 @@ abstract class Placing extends Sending {
         void report(Client client, Outcome outcome) {
             Outcome given = withoutLeftOut(outcome);
             if (given.bids().isEmpty()) {
-                var _ = tell(outcome.caveats());
+                tell(outcome.caveats());
                 throw new Failure(
                         Exit.FAILED,
                         given.rows().stream()

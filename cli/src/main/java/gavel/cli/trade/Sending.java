@@ -66,16 +66,14 @@ abstract class Sending extends TraderAction {
     @Override
     protected final Exit run(Client client, Trader trader) {
         // A large file takes about as long to read as the cluster does.
-        CompletableFuture<Request> parsed = new CompletableFuture<>();
         CompletableFuture<Bids> found = CompletableFuture.supplyAsync(
                 () -> {
                     Bids meant = trader.bids(which.meant(client, trader));
-                    meant.getReadyForOnly(parsed);
+                    meant.getReadyForOne();
                     return meant;
                 },
                 Thread::startVirtualThread);
-        Request request =
-                Futures.join(parsed.completeAsync(() -> read == null ? request(trader) : read, Runnable::run));
+        Request request = read == null ? request(trader) : read;
         read = request;
         Bids bids = Futures.join(found);
 
@@ -105,7 +103,7 @@ abstract class Sending extends TraderAction {
                 .distinct()
                 .limit(MOST_SHOWN)
                 .forEach(this::remark);
-        var _ = tell(outcome.caveats());
+        tell(outcome.caveats());
         if (outcome.rows().stream().anyMatch(row -> row.verdict() == Verdict.UNCONFIRMED)) {
             note((outcome.commit().isPresent()
                             ? ""

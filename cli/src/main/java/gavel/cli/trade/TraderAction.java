@@ -38,15 +38,11 @@ public abstract class TraderAction extends ClusterAction {
         return Moment.now();
     }
 
-    /** Passes on what the states of the bids do not say, and returns the exit code that it calls for. */
-    final Exit tell(Caveats caveats) {
+    /** Passes on what the states of the bids do not say. */
+    final void tell(Caveats caveats) {
         caveats.notes().forEach(this::remark);
         caveats.alerts().forEach(this::remark);
         caveats.doubt().ifPresent(why -> note("These states are as last stored, and may be out of date: " + why + "."));
-        if (!caveats.alerts().isEmpty()) {
-            return Exit.FAILED;
-        }
-        return caveats.doubt().isPresent() ? Exit.UNAVAILABLE : Exit.OK;
     }
 
     /** One rule for every command that sends or lists bids. */

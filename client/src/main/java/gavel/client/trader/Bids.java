@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -211,10 +210,6 @@ public final class Bids {
     /** The same for a trader that will be given one request and no other. That may not need all that a folder far behind lacks. */
     public void getReadyForOne() {
         getReady(Survey.Depth.PAGE);
-    }
-
-    public void getReadyForOnly(CompletableFuture<Request> request) {
-        getReadyForOne();
     }
 
     private void getReady(Survey.Depth depth) {
