@@ -139,7 +139,8 @@ public final class RealGround implements Ground, AutoCloseable {
         nodes.close();
     }
 
-    private AuctionInfo auction() {
+    @Override
+    public AuctionInfo auction() {
         return Futures.await(client.reader().auction(Performance.NAME));
     }
 

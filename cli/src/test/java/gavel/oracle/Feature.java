@@ -19,7 +19,10 @@ enum Feature {
     /** Files of several rows, and {@code --further}. */
     SEVERAL,
     LINES,
+    /** Changes that name a slot, which are refused. */
     SLOTS,
+    /** Withdrawals that give an amount, and files of several changes. */
+    CHANGE_FILES,
     BOOKS,
     /** The trader gives no single bid or change. A history always has this if it may. */
     ONLY_BOOKS,
@@ -31,28 +34,30 @@ enum Feature {
     POSTPONEMENTS(Step.Event.POSTPONE),
     /** Steps between a cancellation and the next listing. */
     CANCELLATIONS(Step.Event.CANCEL),
+    /** Programs that have not heard of a postponement, and orders that overtake a command. */
+    LATE_NEWS,
     NARROW_RANGES(Step.Event.NARROW),
     DROPPED_LOTS(Step.Event.DROP_NORTH),
     BARS(Step.Event.REVOKE, Step.Event.SUSPEND),
-    /** A machine that cannot tell the time. */
+    /** A machine whose clocks jump. */
     RESTARTS(Step.Event.RESTART, Step.Event.SET_CLOCK),
-    /** One that can tell it wrongly. */
+    /** One whose clocks stray. */
     DRIFT(Step.Event.SLEW, Step.Event.NEXT_DAY),
-    OUTAGES(Fault.OUTAGE),
-    FAILED_READS(Fault.UNREAD, Fault.LATE_READ),
+    OUTAGES(Fault.OUTAGE, Fault.BRIEF_OUTAGE),
+    FAILED_READS(Fault.UNREAD, Fault.ONLY_TIME, Fault.LATE_READ),
     LATE_ENTRIES(Fault.HELD, Fault.HELD_COMMIT, Step.Event.ARRIVE),
     LOST_RECEIPTS(Fault.LOST_RECEIPT),
     SLOW_LINKS(Fault.SLOW_ANSWERS, Fault.SLOW_QUESTIONS),
-    STALLS(Fault.STALLED),
-    SLEEP(Fault.ASLEEP),
+    STALLS(Fault.STALLED, Fault.STALLED_ENTRIES),
+    SLEEP(Fault.ASLEEP, Fault.DROWSY),
     /** A longer history on one lot, which both machines have read, with more of whatever else it may have. */
     CROWDED,
-    /** Programs that seal without a clock. */
+    /** Programs that seal without a clock, which are refused. */
     PLAIN_BIDS,
     DAMAGED_KEYS(Fault.DAMAGED_KEY);
 
     /** A history has these only if they are named, and then always. */
-    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, PLAIN_BIDS, DAMAGED_KEYS);
+    static final Set<Feature> ON_REQUEST = Set.of(ONLY_BOOKS, CROWDED, DAMAGED_KEYS);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of makes it so.
     private final List<Enum<?>> brings;

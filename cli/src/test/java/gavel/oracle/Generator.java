@@ -3,7 +3,6 @@ package gavel.oracle;
 import gavel.oracle.history.Ask;
 import gavel.oracle.history.Fault;
 import gavel.oracle.history.Row;
-import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import gavel.oracle.history.Step.Command;
 import gavel.oracle.history.Step.Event;
@@ -18,10 +17,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes up one short history. It has few prices and names, so that they collide, and only some of the features that it may have. */
 final class Generator {
+    private static final int LINES = 3;
     private static final List<Integer> PRICES = List.of(20, 30, 40, 50);
     private static final List<Integer> DEPOSITS = List.of(45, 2_500, 6_000);
     private static final Map<String, List<String>> REFERENCES =
@@ -77,6 +78,10 @@ final class Generator {
     private Step next() {
         List<Event> events = Feature.brought(features, Event.class);
         if (waiting().isPresent()) {
+            List<Event> orders = events.stream().filter(Event::isOrder).toList();
+            if (!orders.isEmpty() && has(Feature.LATE_NEWS, 40)) {
+                return event(pick(orders));
+            }
             return command(waiting().orElseThrow() == Machine.MAIN ? Machine.OTHER : Machine.MAIN, Fault.NONE);
         }
         if (needsListing && chance(50)) {
@@ -85,13 +90,11 @@ final class Generator {
         if (!events.isEmpty() && !steps.isEmpty() && chance(needsListing ? 40 : 22)) {
             return event(pick(events));
         }
-        if (has(Feature.PLAIN_BIDS, 35)) {
-            Command sealed = (Command) Step.parse(
-                    "other sealer> " + (stated.isEmpty() ? "add north 90 " + Row.UNDATED : "withdraw north"));
-            sealed.rows().stream()
-                    .filter(row -> row.ask().isPresent())
-                    .forEach(row -> stated.add(Row.parseAll("north 90").getFirst()));
-            return sealed;
+        if (has(Feature.PLAIN_BIDS, 3)) {
+            return Step.parse("other sealer> add north 90 " + Row.UNDATED);
+        }
+        if (has(Feature.SEALERS, 3) && !features.contains(Feature.ONLY_BOOKS)) {
+            return Step.parse("other sealer> withdraw north");
         }
         List<Fault> faults = Feature.brought(features, Fault.class);
         return command(
@@ -121,14 +124,16 @@ final class Generator {
         List<Row> rows = switch (verb) {
             case PLACE, ADD, SET ->
                 !files.isEmpty() && mayRepeat(verb) && chance(30) ? again(pick(files)) : newFile(verb);
-            case REPLACE, WITHDRAW -> List.of(name(verb));
+            case REPLACE, WITHDRAW -> has(Feature.CHANGE_FILES, 15) ? names(verb) : List.of(name(verb));
             case AGAIN, RESEND, LIST -> List.of();
         };
         rows.stream().filter(row -> row.ask().isPresent()).forEach(stated::add);
         boolean isOnlyALine = verb == Verb.PLACE && rows.toString().matches("\\[north \\d+ #\\d]");
         Via via = isOnlyALine && fault == Fault.NONE && has(Feature.SEALERS, 70)
                 ? Via.SEALER
-                : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
+                : wasPostponed && verb.instructs() && has(Feature.LATE_NEWS, 15)
+                        ? Via.BEHIND
+                        : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
         return new Command(
                 machine, via, fault == Fault.DAMAGED_KEY && !verb.instructs() ? Fault.NONE : fault, verb, rows);
     }
@@ -144,12 +149,12 @@ final class Generator {
             return chance(80) ? Verb.SET : pick(List.of(Verb.LIST, Verb.RESEND));
         }
         if (stated.isEmpty() || chance(33)) {
-            return has(Feature.SEVERAL, 25) ? Verb.ADD : Verb.PLACE;
+            return has(Feature.SEVERAL, 20) ? Verb.ADD : Verb.PLACE;
         }
         return chance(15) ? pick(List.of(Verb.LIST, Verb.RESEND)) : chance(55) ? Verb.REPLACE : Verb.WITHDRAW;
     }
 
-    /** No two rows of a lot have the same price, reference or line. */
+    /** Two rows of a lot seldom have the same price, reference or line. */
     private List<Row> newFile(Verb verb) {
         List<Row> rows = new ArrayList<>();
         int count = verb == Verb.SET && chance(12)
@@ -166,15 +171,15 @@ final class Generator {
                     Ask.NONE);
             List<Row> beside =
                     rows.stream().filter(other -> other.lot().equals(lot)).toList();
-            if (beside.size() < Shown.HIGHEST_LINE
-                    && beside.stream()
+            if (beside.stream()
                             .noneMatch(other -> other.ask().equals(row.ask())
                                     || (!row.reference().isEmpty()
-                                            && other.reference().equals(row.reference())))) {
+                                            && other.reference().equals(row.reference())))
+                    || chance(5)) {
                 rows.add(row);
             }
         }
-        List<Row> file = has(Feature.LINES, 45) ? numbered(rows) : List.copyOf(rows);
+        List<Row> file = has(Feature.LINES, verb == Verb.ADD ? 70 : 40) ? numbered(rows) : List.copyOf(rows);
         if (!file.isEmpty()) {
             files.add(file);
         }
@@ -182,13 +187,14 @@ final class Generator {
     }
 
     private List<Row> again(List<Row> file) {
-        if (has(Feature.CROWDED, 50)) {
-            // The same bids on each other's lines, or without their references.
-            return chance(50)
-                    ? numbered(file.reversed())
-                    : file.stream()
+        if (chance(isCrowded() ? 60 : 20)) {
+            // The same bids on each other's lines, without the first, or without their references.
+            return pick(List.of(
+                    features.contains(Feature.LINES) ? numbered(file.reversed()) : file.reversed(),
+                    file.subList(Math.min(1, file.size() - 1), file.size()),
+                    file.stream()
                             .map(row -> new Row(row.lot(), row.ask(), "", row.line(), row.deposit(), Ask.NONE))
-                            .toList();
+                            .toList()));
         }
         return has(Feature.LINES, 30) ? numbered(file) : file;
     }
@@ -201,17 +207,24 @@ final class Generator {
                         row.lot(),
                         row.ask(),
                         row.reference(),
-                        last.merge(row.lot(), first, (line, _) -> line % 2 + 1),
+                        chance(10) ? 0 : last.merge(row.lot(), first, (line, _) -> line % LINES + 1),
                         row.deposit(),
                         Ask.NONE))
                 .toList();
     }
 
+    private List<Row> names(Verb verb) {
+        String lot = pick(stated).lot();
+        return IntStream.rangeClosed(1, 2)
+                .mapToObj(line -> new Row(lot, verb == Verb.REPLACE ? ask(lot, 0) : Ask.NONE, "", line, 0, Ask.NONE))
+                .toList();
+    }
+
     private Row name(Verb verb) {
         Row bid = chance(50) ? stated.getLast() : pick(stated);
-        Ask ask = verb == Verb.REPLACE ? ask(bid.lot(), 0) : Ask.NONE;
+        Ask ask = verb == Verb.REPLACE ? ask(bid.lot(), 0) : has(Feature.CHANGE_FILES, 25) ? bid.ask() : Ask.NONE;
         int deposit = verb == Verb.REPLACE ? deposit() : 0;
-        if (has(Feature.SLOTS, 35)) {
+        if (has(Feature.SLOTS, 6)) {
             return new Row(bid.lot(), ask, "", 0, deposit, bid.ask());
         }
         if (has(Feature.LINES, 35)) {

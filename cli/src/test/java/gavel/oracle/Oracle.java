@@ -7,6 +7,7 @@ import gavel.oracle.model.Breach;
 import gavel.oracle.model.Judge;
 import gavel.oracle.paper.PaperStage;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,6 +29,10 @@ enum Oracle {
         public String toString() {
             return transcript(played) + breach;
         }
+    }
+
+    static Oracle named(String question) {
+        return valueOf(question.toUpperCase(Locale.ROOT));
     }
 
     static List<Played> play(List<Step> history) {

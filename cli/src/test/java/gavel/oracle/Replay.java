@@ -1,9 +1,7 @@
 package gavel.oracle;
 
 import gavel.cli.RealGround;
-import gavel.oracle.history.Answer;
 import gavel.oracle.history.Played;
-import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import gavel.oracle.history.Step.Command;
 import gavel.oracle.history.Step.Verb;
@@ -17,7 +15,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Replays generated histories on real validators, with each command through any interface that can give it. It takes only those
@@ -59,30 +56,8 @@ final class Replay {
     private static List<Played> play(List<Step> history) throws Exception {
         try (Scratch folder = new Scratch();
                 RealGround ground = new RealGround(folder.path().resolve("cluster"))) {
-            return Performance.play(ground, history).stream()
-                    .map(Replay::takingListAtItsWord)
-                    .toList();
+            return Performance.play(ground, history);
         }
-    }
-
-    /** Nobody can look into real validators before the close, so the model judges what a list shows. */
-    private static Played takingListAtItsWord(Played played) {
-        List<Shown> shown = played.answer().bids();
-        boolean sure = played.step() instanceof Command command
-                && command.verb() == Verb.LIST
-                && played.answer().verdict() == Answer.Verdict.CONFIRMED
-                && shown.stream().noneMatch(bid -> bid.state() == Shown.State.UNCONFIRMED);
-        Optional<List<Shown>> listed = Optional.of(shown.stream()
-                        .filter(bid -> bid.state() == Shown.State.STANDS)
-                        .toList())
-                .filter(_ -> sure);
-        return new Played(
-                played.step(),
-                played.slots(),
-                played.answer(),
-                played.standing().or(() -> listed),
-                played.traffic(),
-                played.sent());
     }
 
     /** Each instruction takes the interface that has given the fewest. */
@@ -114,7 +89,7 @@ final class Replay {
         return switch (via) {
             case COMMAND, FILE, JAVA -> true;
             case DESK -> command.verb() != Verb.RESEND;
-            case SEALER -> false;
+            case SEALER, BEHIND -> false;
             case PYTHON -> setsOrLists;
             case TYPESCRIPT ->
                 !closed

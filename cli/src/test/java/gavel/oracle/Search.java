@@ -1,6 +1,5 @@
 package gavel.oracle;
 
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,7 +15,7 @@ final class Search {
         long count = Long.parseLong(args[3]);
         Set<String> shapes = ConcurrentHashMap.newKeySet();
         AtomicLong failed = new AtomicLong();
-        Oracle.valueOf(args[0].toUpperCase(Locale.ROOT))
+        Oracle.named(args[0])
                 .search(Feature.parse(args[1]), LongStream.range(first, first + count))
                 .forEach(finding -> {
                     failed.incrementAndGet();

@@ -30,14 +30,20 @@ final class Shrinker {
         return history;
     }
 
-    /** Only another machine's command overlaps one that waits. */
+    /** Only another machine's command, or an order, overlaps a command that waits. */
     private static boolean isPossible(List<Step> history) {
         return IntStream.range(0, history.size())
                 .allMatch(i -> !(history.get(i) instanceof Command command
                                 && command.fault().overlapsNext())
-                        || (i + 1 < history.size()
-                                && history.get(i + 1) instanceof Command next
-                                && next.machine() != command.machine()));
+                        || (i + 1 < history.size() && overlaps(history.get(i + 1), command)));
+    }
+
+    private static boolean overlaps(Step step, Command waiting) {
+        return switch (step) {
+            case Command next ->
+                next.machine() != waiting.machine() && !next.fault().overlapsNext();
+            case Step.Event event -> event.isOrder();
+        };
     }
 
     private static List<List<Step>> simpler(List<Step> history) {

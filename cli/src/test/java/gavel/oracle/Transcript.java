@@ -39,7 +39,7 @@ final class Transcript {
         return transcript
                 .lines()
                 .map(line -> line.replaceFirst("//.*", "").strip())
-                .filter(line -> !line.startsWith(STANDS))
+                .filter(line -> !line.isEmpty() && !line.startsWith(STANDS))
                 .map(Step::parse)
                 .toList();
     }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class Twin {
     private Twin() {}
 
-    /** The order of the prices is turned round. Only a new bid's row keeps its equals, so that a repeat stays one. */
+    /** The order of the prices is turned round. Only a new bid's row or a withdrawal's keeps its equals, so that a repeat stays one. */
     static List<Step> of(List<Step> history) {
         Map<String, Ask> latest = new HashMap<>();
         List<Step> twin = new ArrayList<>();
@@ -27,18 +27,19 @@ final class Twin {
             if (step instanceof Step.Command command) {
                 List<Row> rows = new ArrayList<>();
                 for (Row row : command.rows()) {
-                    Ask slotOf = latest.getOrDefault(row.lot() + row.slotOf(), row.slotOf());
                     Ask other = new Ask(
-                            74 - row.ask().price() - twin.size(),
+                            Math.max(1, 84 - row.ask().price() - twin.size()),
                             row.ask().megawatts() == 0 ? 0 : 150 - row.ask().megawatts());
                     rows.add(row.asking(
                             row.ask().isPresent()
                                     ? latest.merge(
                                             row.lot() + row.ask(),
                                             other,
-                                            (old, _) -> command.verb().places() ? old : other)
+                                            (old, _) -> command.verb().places() || command.verb() == Step.Verb.WITHDRAW
+                                                    ? old
+                                                    : other)
                                     : Ask.NONE,
-                            slotOf));
+                            row.slotOf()));
                 }
                 twin.add(command.with(rows));
             } else {
@@ -81,25 +82,7 @@ final class Twin {
                 // Under a fault, how long a command takes to stop depends on its reason.
                 || (command.fault() != Fault.NONE && stops.test(one))
                 || (command.verb().places() && !repeats(one, step, last).equals(repeats(other, step, last)))
-                || picksAShuffledRow(one, step)
                 || (overlaps && isExcepted(one, other, last));
-    }
-
-    /** A keyed hash chooses which of a file's unnamed rows takes line 1, so which line such a row has only looks random. */
-    private static boolean picksAShuffledRow(List<Played> run, int step) {
-        Predicate<Row> isUnnamed = row -> row.reference().isEmpty() && row.line() == 0;
-        boolean places = run.get(step).step() instanceof Step.Command command
-                && command.verb().places();
-        return rows(run.get(step))
-                .anyMatch(row -> run.subList(0, step).stream()
-                        .filter(earlier -> earlier.step() instanceof Step.Command file
-                                && file.verb().places())
-                        .map(earlier -> rows(earlier)
-                                .filter(isUnnamed)
-                                .filter(it -> it.lot().equals(row.lot()))
-                                .map(Row::ask)
-                                .toList())
-                        .anyMatch(asks -> asks.size() > 1 && asks.contains(places ? row.ask() : row.slotOf())));
     }
 
     /** For each row of a step and each row up to the last step, whether they have the same amount. */

@@ -45,10 +45,6 @@ public record Row(String lot, Ask ask, String reference, int line, int deposit, 
         return new Row(lot, other, reference, line, deposit, slotOfOther);
     }
 
-    public boolean namesOnlyLot() {
-        return reference.isEmpty() && line == 0 && !slotOf.isPresent();
-    }
-
     @Override
     public String toString() {
         return lot

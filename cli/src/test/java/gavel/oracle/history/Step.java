@@ -18,13 +18,24 @@ public sealed interface Step {
         COMMAND,
         /** The command line, always with a file. */
         FILE,
-        /** A program that stays up. So do the rest. */
+        /** A program that stays up. */
         JAVA,
+        /** The same, which still addresses the listing before the latest, if there is one. */
+        BEHIND,
         /** A program that seals one entry itself, and reads nothing. */
         SEALER,
         DESK,
         PYTHON,
-        TYPESCRIPT
+        TYPESCRIPT;
+
+        public boolean staysUp() {
+            return this != COMMAND && this != FILE && this != SEALER;
+        }
+
+        /** Whether its door passes on all that the library says. */
+        public boolean hasNotes() {
+            return this != SEALER && this != PYTHON && this != TYPESCRIPT;
+        }
     }
 
     enum Verb {
@@ -56,6 +67,13 @@ public sealed interface Step {
     record Command(Machine machine, Via via, Fault fault, Verb verb, List<Row> rows) implements Step {
         public Command with(List<Row> others) {
             return new Command(machine, via, fault, verb, others);
+        }
+
+        /** On the command line, a change with a reference names its bid by that alone. */
+        public boolean namesLotOf(Row row) {
+            return !(via == Via.COMMAND && rows.size() == 1 && verb.changes())
+                    || row.reference().isEmpty()
+                    || row.line() > 0;
         }
 
         public List<Row> on(String lot) {
@@ -99,6 +117,14 @@ public sealed interface Step {
         NEXT_DAY,
         /** The auction closes and is settled. */
         CLOSE;
+
+        public static final int NARROW_RANGE = 35;
+
+        /** Whether it is one of the exchange's orders. */
+        public boolean isOrder() {
+            return List.of(CANCEL, POSTPONE, NARROW, DROP_NORTH, REVOKE, SUSPEND)
+                    .contains(this);
+        }
 
         @Override
         public String toString() {

@@ -1,76 +1,79 @@
 package gavel.oracle.model;
 
 import gavel.oracle.history.Answer;
+import gavel.oracle.history.Fault;
+import gavel.oracle.history.Played;
 import gavel.oracle.history.Row;
-import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/**
- * A command, with what the trader knows of it.
- *
- * @param unseen whether it may count although a later read does not show it
- */
-record Given(
-        Step.Command command,
-        Map<Row, String> slots,
-        Answer answer,
-        boolean unseen,
-        boolean followsOtherMachine,
-        boolean followsPostponement) {
-    boolean isConfirmed() {
-        return answer.verdict() == Answer.Verdict.CONFIRMED;
+/** A command that was played, as the step with this number. */
+record Given(int step, Step.Command command, Played played) {
+    Answer answer() {
+        return played.answer();
     }
 
-    /** Whether it may have gone by its folder alone. */
-    boolean isBlind() {
-        return command.fault().blinds();
+    Step.Machine machine() {
+        return command.machine();
     }
 
-    boolean mayMiss(Bid bid) {
-        return isBlind() || bid.is(Bid.Trait.UNSEEN);
+    Step.Verb verb() {
+        return command.verb();
     }
 
-    boolean mayKnow(Bid bid) {
-        return bid.knownTo().contains(command.machine());
+    List<Row> rows() {
+        return command.rows();
     }
 
-    /** The bid that a row makes, on each line that it may have. "Gavel chooses the lines", and a confirmed answer shows them, unless that came after the next step. */
-    Stream<Bid> bidsOf(Row row, String reference) {
-        List<Shown> shown = shownFor(row);
-        Stream<Integer> lines = row.line() > 0
-                ? Stream.of(row.line())
-                : shown.isEmpty() || command.fault().overlapsNext()
-                        ? IntStream.rangeClosed(0, Shown.HIGHEST_LINE).boxed()
-                        : shown.stream().map(Shown::line).distinct();
-        return lines.map(line -> bid(row, reference, line, Set.of()).with(Bid.Trait.NUMBERED, row.line() > 0));
+    Fault fault() {
+        return command.fault();
     }
 
-    /** The form that a row gives to a bid. */
-    Bid repriced(Bid old, Row row) {
-        return bid(row, old.reference(), old.line(), old.traits())
-                .with(Bid.Trait.WAITING, false)
-                .with(
-                        Bid.Trait.REPRICED,
-                        old.is(Bid.Trait.REPRICED) || !old.ask().equals(row.ask()))
-                .continuing(old);
+    /** A program that seals for itself stores nothing. */
+    Set<Step.Machine> folders() {
+        return isSealer() ? Set.of() : Set.of(machine());
     }
 
-    private Bid bid(Row row, String reference, int line, Set<Bid.Trait> traits) {
-        Set<String> shownSlots = shownFor(row).stream().map(Shown::slot).collect(Collectors.toSet());
-        return new Bid(row.ask(), reference, line, traits, shownSlots, Set.of(command.machine()))
-                .with(Bid.Trait.UNSEEN, unseen);
+    /** Whether this machine gave an instruction, and still has the folder that it gave it from. */
+    boolean isOwn(Instruction instruction, Instruction.Whereabouts at) {
+        return instruction.date().by() == machine() && at.folders().contains(machine());
     }
 
-    private List<Shown> shownFor(Row row) {
-        return answer.bids().stream()
-                .filter(bid -> isConfirmed() && bid.state() == Shown.State.STANDS)
-                .filter(bid -> bid.lot().equals(row.lot()) && bid.ask().equals(row.ask()))
-                .toList();
+    boolean isSealer() {
+        return command.via() == Step.Via.SEALER;
+    }
+
+    /** "A book, and a withdrawal by lot or line, do not depend on your earlier bids." */
+    boolean isDirect() {
+        return isSealer()
+                || verb() == Step.Verb.SET
+                || (verb() == Step.Verb.WITHDRAW
+                        && rows().stream()
+                                .allMatch(row ->
+                                        row.reference().isEmpty() && !row.ask().isPresent()));
+    }
+
+    /**
+     * Whether an instruction was given after this began, or so near its start that their order cannot be told. "That can be as
+     * long before as the validators take to answer, or for as long as the machine slept."
+     */
+    boolean isNear(Instruction instruction) {
+        long delayNs = fault().overlapsNext()
+                ? played.endedNs() - played.startedNs()
+                : fault().delay().toNanos();
+        return delayNs > 0 && instruction.date().latestNs() >= played.startedNs() - delayNs;
+    }
+
+    Instruction seals(Terms terms, Place place, Map<Place, Bid> bids) {
+        return new Instruction(
+                step,
+                new Instruction.Date(step, played.endedNs(), machine()),
+                terms.listing(),
+                terms.bars(),
+                place,
+                bids,
+                false);
     }
 }

@@ -3,67 +3,71 @@ package gavel.oracle.model;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
 
-/** What the exchange's orders and the trader's own deposits have left the account free to do. */
-final class Terms {
-    private boolean cancelled;
-    private boolean postponed;
-    private boolean closed;
-    private boolean suspended;
-    private boolean narrow;
-    private boolean lacksNorth;
-    private boolean hasVoidBids;
-    private boolean hasOwnDeposits;
+/**
+ * What the exchange's orders have made of the auction.
+ *
+ * @param listing the latest, counted from 0
+ * @param bars how many revocations and suspensions there have been
+ * @param suspendedIn the latest listing that a suspension reached, or -1
+ * @param northWithdrawnIn the latest listing from which the exchange withdrew that lot, or -1
+ */
+record Terms(int listing, Stage stage, int highestPrice, int bars, int suspendedIn, int northWithdrawnIn) {
+    static final Terms FIRST = new Terms(0, Stage.OPEN, Integer.MAX_VALUE, 0, -1, -1);
 
-    void note(Step.Command command) {
-        hasOwnDeposits |= command.rows().stream().anyMatch(row -> row.deposit() > 0);
+    enum Stage {
+        OPEN,
+        CANCELLED,
+        CLOSED
     }
 
-    void undergo(Step.Event event) {
-        switch (event) {
-            case CANCEL -> cancelled = true;
-            case CLOSE -> closed = true;
-            case POSTPONE, NARROW -> {
-                postponed = true;
-                cancelled = false;
-                suspended = false;
-                lacksNorth = false;
-                narrow = event == Step.Event.NARROW;
-            }
-            case DROP_NORTH, SUSPEND, REVOKE -> {
-                lacksNorth |= event == Step.Event.DROP_NORTH && !cancelled;
-                suspended |= event == Step.Event.SUSPEND;
-                hasVoidBids = true;
-            }
-            default -> {}
-        }
+    Terms after(Step.Event event) {
+        return switch (event) {
+            case CANCEL -> at(Stage.CANCELLED);
+            case CLOSE -> at(Stage.CLOSED);
+            case POSTPONE -> relisted(Integer.MAX_VALUE);
+            case NARROW -> relisted(Step.Event.NARROW_RANGE);
+            case REVOKE -> new Terms(listing, stage, highestPrice, bars + 1, suspendedIn, northWithdrawnIn);
+            case SUSPEND -> new Terms(listing, stage, highestPrice, bars + 1, listing, northWithdrawnIn);
+            case DROP_NORTH ->
+                stage == Stage.OPEN ? new Terms(listing, stage, highestPrice, bars, suspendedIn, listing) : this;
+            case ARRIVE, BACKUP, RESTART, SET_CLOCK, SLEW, NEXT_DAY -> this;
+        };
     }
 
-    boolean isCancelled() {
-        return cancelled;
-    }
-
-    boolean wasPostponed() {
-        return postponed;
-    }
-
-    boolean hasVoidBids() {
-        return hasVoidBids;
-    }
-
+    /** Whether the account may bid in the latest listing. */
     boolean isOpen() {
-        return !cancelled && !closed && !suspended;
+        return stage == Stage.OPEN && suspendedIn != listing;
     }
 
-    boolean takesNothingOn(String lot) {
-        return closed || suspended || (lacksNorth && lot.equals(Row.WHOLE));
+    boolean lacks(String lot) {
+        return lot.equals(Row.WHOLE) && northWithdrawnIn == listing;
     }
 
-    /** Whether the terms give the command no reason to fail. {@code bid again} names void bids, as left out. */
-    boolean allow(Step.Command command) {
+    boolean takes(Instruction instruction) {
         return isOpen()
-                && !narrow
-                && !hasOwnDeposits
-                && command.rows().stream().noneMatch(row -> takesNothingOn(row.lot()))
-                && !(hasVoidBids && command.verb() == Step.Verb.AGAIN);
+                && instruction.listing() == listing
+                && !isBarred(instruction)
+                && !lacks(instruction.place().lot());
+    }
+
+    boolean isBarred(Instruction instruction) {
+        return instruction.bars() < bars || instruction.listing() <= suspendedIn;
+    }
+
+    boolean isCancelled(Instruction instruction) {
+        return instruction.listing() < listing || stage == Stage.CANCELLED;
+    }
+
+    /** Whether the exchange has withdrawn this lot since the instruction. */
+    boolean voids(Instruction instruction, String lot) {
+        return lot.equals(Row.WHOLE) && instruction.listing() <= northWithdrawnIn;
+    }
+
+    private Terms at(Stage next) {
+        return new Terms(listing, next, highestPrice, bars, suspendedIn, northWithdrawnIn);
+    }
+
+    private Terms relisted(int highest) {
+        return new Terms(listing + 1, Stage.OPEN, highest, bars, suspendedIn, northWithdrawnIn);
     }
 }

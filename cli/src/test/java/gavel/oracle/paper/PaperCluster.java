@@ -69,6 +69,10 @@ final class PaperCluster {
                 .forEach(auction -> lanes.computeIfAbsent(auction.id(), _ -> new PaperLane(SIGNERS, auction)));
     }
 
+    AuctionInfo auction() {
+        return info(latest());
+    }
+
     List<Shown> standing() {
         return standing.computeIfAbsent(ledger.height() + " " + latest().size(), _ -> latest().standing());
     }

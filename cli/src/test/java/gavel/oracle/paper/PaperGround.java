@@ -9,6 +9,7 @@ import gavel.oracle.play.Door;
 import gavel.oracle.play.Ground;
 import gavel.oracle.time.Simulation;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
 import java.time.Duration;
 import java.util.List;
@@ -53,8 +54,12 @@ final class PaperGround implements Ground {
 
     @Override
     public void order(Instruction instruction, SigningKey tradersKey) {
-
         cluster.order(instruction);
+    }
+
+    @Override
+    public AuctionInfo auction() {
+        return cluster.auction();
     }
 
     @Override
@@ -62,8 +67,9 @@ final class PaperGround implements Ground {
         Computer computer = computer(command.machine());
         simulation.pass(PAUSE);
         computer.uplink.suffer(command.fault());
-        boolean staysUp = command.via() == Step.Via.JAVA;
+        boolean staysUp = command.via().staysUp();
         Simulation.Program program = staysUp ? computer.resident : simulation.new Program(computer.clocks);
+        long sentBefore = traffic.entriesFrom(program, staysUp);
         CompletableFuture<Answer> answer = CompletableFuture.supplyAsync(
                 () -> {
                     ClientStandIns.UPLINK.set(computer.uplink);
@@ -74,14 +80,17 @@ final class PaperGround implements Ground {
             var _ = answer.thenRun(program::stop);
         }
         simulation.pass(Duration.ZERO);
-        Runnable wake = command.fault() == Fault.ASLEEP && !answer.isDone() ? sleep(computer, program) : () -> {};
+        if (command.fault() == Fault.DROWSY) {
+            simulation.await(CompletableFuture.anyOf(answer, computer.uplink.firstRead));
+        }
+        Runnable wake = command.fault().sleeps() && !answer.isDone() ? sleep(computer, program) : () -> {};
         return () -> {
             if (command.fault().overlapsNext()) {
                 simulation.pass(PAUSE);
                 wake.run();
                 computer.uplink.suffer(Fault.NONE);
             }
-            return new Ending(simulation.await(answer), !staysUp && traffic.hasEntryFrom(program));
+            return new Ending(simulation.await(answer), traffic.entriesFrom(program, staysUp) > sentBefore);
         };
     }
 

@@ -124,6 +124,9 @@ final class PaperLane {
         if (auction.stage() != Stage.OPEN) {
             return Optional.of(auction.stage() == Stage.CANCELLED ? Reason.CANCELLED : Reason.CLOSED);
         }
+        if (!entry.isAdmissible(auction.rules())) {
+            return Optional.of(Reason.OUTDATED_ENTRY);
+        }
         return switch (auction.bidders().status(entry.key(0))) {
             case UNKNOWN -> Optional.of(Reason.UNKNOWN_ACCOUNT);
             case REVOKED -> Optional.of(Reason.KEY_REVOKED);

@@ -17,11 +17,13 @@ import java.util.Set;
  * Bytes that look random are numbered as they first appear, so that only their repeats show.
  */
 final class Traffic {
+    private record Sent(Simulation.Program sender, boolean isNew) {}
+
     private final Simulation simulation;
     private final Map<Object, Integer> numbers = new HashMap<>();
     private final List<String> seen = new ArrayList<>();
     private final Set<Entries> entriesSeen = new HashSet<>();
-    private final Set<Simulation.Program> senders = new HashSet<>();
+    private final List<Sent> sent = new ArrayList<>();
 
     Traffic(Simulation simulation) {
         this.simulation = simulation;
@@ -30,17 +32,21 @@ final class Traffic {
     void note(Simulation.Program sender, Asked asked) {
         Entries entries = asked.entries();
         for (int i = 0; i < entries.count(); i++) {
+            boolean isNew = entriesSeen.add(entries.only(i));
             if (!entries.isMember(i) && !entries.isCommit(i)) {
-                senders.add(sender);
+                sent.add(new Sent(sender, isNew));
             }
-            if (entriesSeen.add(entries.only(i))) {
+            if (isNew) {
                 seen.add(describe(asked.auction(), entries.only(i)));
             }
         }
     }
 
-    boolean hasEntryFrom(Simulation.Program sender) {
-        return senders.contains(sender);
+    /** How many it has sent that are no part of a book. */
+    long entriesFrom(Simulation.Program sender, boolean onlyNew) {
+        return sent.stream()
+                .filter(it -> it.sender == sender && (it.isNew || !onlyNew))
+                .count();
     }
 
     /** What was seen since the last call. */

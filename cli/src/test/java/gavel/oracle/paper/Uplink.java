@@ -17,13 +17,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One machine's way to the validators, and the {@link Fault} that it has. */
 final class Uplink {
     private static final Duration QUICK = Duration.ofMillis(5);
-    private static final Duration SLOW = Duration.ofMillis(2500);
     private static final Reply FAILURE = new Reply(500, new byte[0], false);
 
     private final PaperCluster cluster;
@@ -36,6 +36,9 @@ final class Uplink {
     /** Run when an entry that can count is sent under {@link Fault#DAMAGED_KEY}. */
     Runnable damage = () -> {};
 
+    /** Done when the account's entries have been read under the present fault. */
+    CompletableFuture<Boolean> firstRead = new CompletableFuture<>();
+
     Uplink(PaperCluster cluster, Simulation.Program validators, Traffic traffic) {
         this.cluster = cluster;
         this.validators = validators;
@@ -44,6 +47,7 @@ final class Uplink {
 
     void suffer(Fault next) {
         fault = next;
+        firstRead = new CompletableFuture<>();
         stalled.forEach(validators::execute);
         stalled.clear();
     }
@@ -91,10 +95,15 @@ final class Uplink {
             var _ = cluster.answer(asked);
             fault = Fault.OUTAGE;
         }
-        boolean unread = fault == Fault.UNREAD || fault == Fault.LATE_READ;
-        if (fault.overlapsNext()) {
+        boolean reads = asked.route().equals("account-entries");
+        if (fault == Fault.STALLED
+                || fault == Fault.ASLEEP
+                || (fault == Fault.STALLED_ENTRIES && entries.count() > 0)) {
             stalled.add(() -> carry(asked, back));
-        } else if (fault == Fault.OUTAGE || (unread && asked.route().matches("account-entries|status"))) {
+        } else if (fault == Fault.OUTAGE
+                || fault == Fault.BRIEF_OUTAGE
+                || (reads && !fault.showsBids())
+                || (asked.route().equals("status") && !fault.tellsTheTime())) {
             back.accept(FAILURE);
         } else if (entries.count() > 0
                 && (fault == Fault.HELD || (fault == Fault.HELD_COMMIT && entries.isCommit(0)))) {
@@ -102,11 +111,14 @@ final class Uplink {
             back.accept(FAILURE);
         } else {
             back.accept(cluster.answer(asked));
+            if (reads) {
+                firstRead.complete(true);
+            }
         }
     }
 
     private long delayNs(Fault slowing) {
-        return (fault == slowing ? SLOW : QUICK).toNanos();
+        return (fault == slowing ? fault.delay() : QUICK).toNanos();
     }
 
     private static Frames.RequestHead head(ByteBuf frame) {

@@ -3,7 +3,6 @@ package gavel.oracle.play;
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Gavel;
 import gavel.oracle.history.Answer;
-import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
 import gavel.protocol.file.Json;
 import java.io.IOException;
@@ -16,59 +15,55 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** {@code gavel bid}, judged by its exit code and its JSON. */
 record CommandDoor(Path clusterFile, Path folder) implements Door {
     @Override
-    public Answer give(Step.Command command, Map<Row, String> slots) {
+    public Answer give(Call call) {
+        Step.Command command = call.command();
         if (command.verb() == Step.Verb.RESEND) {
             try (Door desk = new JavaDoor(clusterFile, folder)) {
-                return desk.give(command, slots);
+                return desk.give(call);
             }
         }
         List<Object> words = new ArrayList<>(List.of("bid"));
-        words.addAll(words(command, slots));
+        words.addAll(words(call));
         if (command.verb() == Step.Verb.ADD) {
             words.add("--further");
-        }
-        if (command.verb().places() && command.fault().blinds()) {
-            words.addAll(List.of("--allow", "unread"));
         }
         words.addAll(List.of("--json", "--cluster", clusterFile, "--account", folder, "--auction", Performance.NAME));
         return run(words.stream().map(Object::toString).toArray(String[]::new));
     }
 
-    private List<Object> words(Step.Command command, Map<Row, String> slots) {
-        boolean typed = command.via() == Step.Via.COMMAND && command.rows().size() == 1;
+    private List<Object> words(Call call) {
+        Step.Command command = call.command();
+        boolean typed = command.via() == Step.Via.COMMAND
+                && command.rows().size() == 1
+                && !(command.verb() == Step.Verb.WITHDRAW
+                        && command.rows().getFirst().ask().isPresent());
         String verb = command.verb().name().toLowerCase(Locale.ROOT);
         return switch (command.verb()) {
-            case PLACE, ADD ->
-                typed ? typed("place", command.rows().getFirst(), slots) : List.of("send", file(command, slots));
-            case REPLACE, WITHDRAW ->
-                typed ? typed(verb, command.rows().getFirst(), slots) : List.of(verb, "--file", file(command, slots));
-            case SET -> List.of(verb, file(command, slots));
+            case PLACE, ADD -> typed ? typed("place", call) : List.of("send", file(call));
+            case REPLACE, WITHDRAW -> typed ? typed(verb, call) : List.of(verb, "--file", file(call));
+            case SET -> List.of(verb, file(call));
             case AGAIN, LIST, RESEND -> List.of(verb);
         };
     }
 
-    private static List<Object> typed(String verb, Row row, Map<Row, String> slots) {
-        Map<String, String> cells = Door.cells(row, slots);
-        String name = verb.equals("place")
-                ? "lot"
-                : Stream.of("slot", "reference", "lot")
-                        .filter(cells::containsKey)
-                        .findFirst()
-                        .orElseThrow();
+    private static List<Object> typed(String verb, Call call) {
+        Map<String, String> cells = call.cells().getFirst();
+        boolean namesLot = call.command().namesLotOf(call.command().rows().getFirst());
+        String name = cells.containsKey("slot") ? "slot" : namesLot ? "lot" : "reference";
         List<Object> words = new ArrayList<>(List.of(verb, cells.remove(name)));
         cells.remove("lot");
         cells.forEach((column, cell) -> words.add(column.equals("amount") ? cell : "--" + column + "=" + cell));
         return words;
     }
 
-    private Path file(Step.Command command, Map<Row, String> slots) {
-        List<Map<String, String>> rows =
-                command.rows().stream().map(row -> Door.cells(row, slots)).toList();
+    private Path file(Call call) {
+        List<Map<String, String>> rows = call.cells();
         List<String> columns = rows.isEmpty()
                 ? List.of("lot", "amount")
                 : rows.stream().flatMap(row -> row.keySet().stream()).distinct().toList();
@@ -96,7 +91,8 @@ record CommandDoor(Path clusterFile, Path folder) implements Door {
                 .execute(args);
 
         JsonNode json = Json.decode(JsonNode.class, out.toString());
-        String words = err + json.path("error").asText();
+        String error = json.path("error").asText();
+        String words = err.toString().contains(error) ? err.toString() : err + error;
         Stream<JsonNode> bids =
                 json.has("slot") ? Stream.of(json) : (json.isArray() ? json : json.path("bids")).valueStream();
         return new Answer(
@@ -104,6 +100,7 @@ record CommandDoor(Path clusterFile, Path folder) implements Door {
                         ? Answer.Verdict.NOTHING_SENT
                         : Answer.Verdict.values()[Math.min(exit, Answer.Verdict.CRASHED.ordinal())],
                 bids.map(Door::shown).toList(),
-                words);
+                words,
+                OptionalInt.of(exit));
     }
 }

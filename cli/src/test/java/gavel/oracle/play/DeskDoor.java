@@ -3,7 +3,6 @@ package gavel.oracle.play;
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Served;
 import gavel.oracle.history.Answer;
-import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
 import gavel.protocol.file.Json;
 import java.io.IOException;
@@ -15,9 +14,9 @@ import java.util.Map;
 /** The desk's API. It allows a further bid as the page does, by the slips of a preview. */
 public record DeskDoor(Served desk) implements Door {
     @Override
-    public Answer give(Step.Command command, Map<Row, String> slots) {
+    public Answer give(Call call) {
         try {
-            HttpResponse<String> reply = ask(command, slots);
+            HttpResponse<String> reply = ask(call);
             return switch (reply.statusCode()) {
                 case 200 -> Outcomes.read(json(reply));
                 case 400, 409, 503 -> new Answer(Answer.Verdict.NOTHING_SENT, List.of(), reply.body());
@@ -33,8 +32,8 @@ public record DeskDoor(Served desk) implements Door {
         desk.close();
     }
 
-    private HttpResponse<String> ask(Step.Command command, Map<Row, String> slots)
-            throws IOException, InterruptedException {
+    private HttpResponse<String> ask(Call call) throws IOException, InterruptedException {
+        Step.Command command = call.command();
         String auction = "/api/auctions/"
                 + json(desk.get("/api/overview")).findValuesAsText("id").getLast();
         if (!command.verb().instructs()) {
@@ -44,9 +43,7 @@ public record DeskDoor(Served desk) implements Door {
         form.put(
                 "kind",
                 command.verb().places() ? Step.Verb.PLACE : command.verb() == Step.Verb.SET ? "book" : command.verb());
-        form.put(
-                "rows",
-                command.rows().stream().map(row -> Door.cells(row, slots)).toList());
+        form.put("rows", call.cells());
         if (command.verb() == Step.Verb.ADD) {
             form.put(
                     "allow",

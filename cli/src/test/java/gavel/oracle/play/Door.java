@@ -6,20 +6,31 @@ import gavel.oracle.history.Ask;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
+import gavel.protocol.api.AuctionInfo;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** One of the trader's interfaces, on one machine. */
 public interface Door extends AutoCloseable {
-    /** Each row that names a bid by its slot has that in {@code slots}. */
-    Answer give(Step.Command command, Map<Row, String> slots);
+    /**
+     * @param slots those that rows name
+     * @param listing the one that a program addresses
+     */
+    record Call(Step.Command command, Map<Row, String> slots, AuctionInfo listing) {
+        List<Map<String, String>> cells() {
+            return command.rows().stream().map(row -> Door.cells(row, slots)).toList();
+        }
+    }
+
+    Answer give(Call call);
 
     @Override
     default void close() {}
 
     /** A row's cells that are not empty, by the columns of a file. */
-    static Map<String, String> cells(Row row, Map<Row, String> slots) {
+    private static Map<String, String> cells(Row row, Map<Row, String> slots) {
         Map<String, String> cells = new LinkedHashMap<>();
         cells.put("lot", row.lot());
         cells.put("amount", String.valueOf(row.ask().price()));
@@ -46,6 +57,7 @@ public interface Door extends AutoCloseable {
                         (int) bid.path("amount").asDouble(),
                         bid.path("quantity").asInt()),
                 Shown.line(bid.path("line").asText()),
+                Performance.unlessStandard((int) bid.path("deposit").asDouble()),
                 state,
                 bid.path("slot").asText());
     }

@@ -6,6 +6,7 @@ import gavel.oracle.history.Ask;
 import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.tally.RevealedRow;
@@ -33,6 +34,9 @@ public interface Ground {
 
     /** Inside a {@link #call}, has the exchange give an order, after which the account has this key. */
     void order(Instruction instruction, SigningKey tradersKey);
+
+    /** The latest listing. */
+    AuctionInfo auction();
 
     /** Begins a command under its fault. What it returns ends a fault that overlaps the next step, and waits for the answer. */
     Supplier<Ending> start(Step.Command command, Supplier<Answer> work);
@@ -62,6 +66,7 @@ public interface Ground {
                                         .map(RevealedRow.Megawatts::quantity)
                                         .orElse(0)),
                         Shown.line(entryIn.apply(row.slot()).line(0, row.slot()).toString()),
+                        Performance.unlessStandard((int) (row.deposit().cents() / 100)),
                         Shown.State.STANDS,
                         row.slot().toString()))
                 .toList();

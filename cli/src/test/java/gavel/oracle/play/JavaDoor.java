@@ -14,14 +14,11 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.oracle.history.Answer;
-import gavel.oracle.history.Fault;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.Json;
 import java.nio.file.Path;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,20 +37,23 @@ final class JavaDoor implements Door {
     }
 
     @Override
-    public Answer give(Step.Command command, Map<Row, String> slots) {
+    public Answer give(Call call) {
+        Step.Command command = call.command();
         try {
-            Bids bids = trader.bids(latestListing(command));
             if (command.verb() == Step.Verb.RESEND) {
                 trader.unfinished().forEach(auction -> trader.bids(auction).resend(Progress.NONE));
                 return Answer.NONE;
             }
+            Bids bids = trader.bids(call.listing());
             return Outcomes.read(Json.mapper()
                     .valueToTree(
                             command.verb() == Step.Verb.LIST
                                     ? bids.statement(Progress.NONE)
-                                    : bids.send(request(command, slots), consent(command), Progress.NONE)));
-        } catch (NothingSent | ClusterException e) {
-            return new Answer(Answer.Verdict.NOTHING_SENT, List.of(), e.getMessage());
+                                    : bids.send(request(command, call.slots()), consent(command), Progress.NONE)));
+        } catch (NothingSent e) {
+            return Answer.nothingSent(2, e.getMessage());
+        } catch (ClusterException e) {
+            return Answer.nothingSent(e.isRefusal() ? 1 : 3, e.getMessage());
         } catch (RuntimeException e) {
             return new Answer(Answer.Verdict.CRASHED, List.of(), e.toString());
         }
@@ -64,24 +64,8 @@ final class JavaDoor implements Door {
         network.close();
     }
 
-    /** An instruction dates from its own call, so nothing that could stall comes before that. */
-    private AuctionInfo latestListing(Step.Command command) {
-        boolean asks = command.fault() != Fault.OUTAGE && !command.fault().overlapsNext();
-        return (asks ? trader.auctions() : trader.knownAuctions())
-                .reversed().stream()
-                        .findFirst()
-                        .orElseThrow(() -> new ClusterException(false, "the folder knows no auction"));
-    }
-
-    static Consent consent(Step.Command command) {
-        Set<Slip.Kind> kinds = EnumSet.noneOf(Slip.Kind.class);
-        if (command.verb() == Step.Verb.ADD) {
-            kinds.add(Slip.Kind.FURTHER);
-        }
-        if (command.verb().places() && command.fault().blinds()) {
-            kinds.add(Slip.Kind.UNREAD);
-        }
-        return new Consent(kinds, Set.of());
+    private static Consent consent(Step.Command command) {
+        return new Consent(command.verb() == Step.Verb.ADD ? Set.of(Slip.Kind.FURTHER) : Set.of(), Set.of());
     }
 
     private static Request request(Step.Command command, Map<Row, String> slots) {
@@ -94,10 +78,18 @@ final class JavaDoor implements Door {
             case REPLACE ->
                 new Request.Replace(
                         rows.map(row -> repricing(name.apply(row), wish(row))).toList());
-            case WITHDRAW -> new Request.Withdraw(rows.map(name).toList());
+            case WITHDRAW ->
+                new Request.Withdraw(
+                        rows.map(row -> described(name.apply(row), row)).toList());
             case AGAIN -> new Request.Again(List.of());
             case LIST, RESEND -> throw new IllegalArgumentException(command + " is no request");
         };
+    }
+
+    private static BidName described(BidName name, Row row) {
+        return name.asking(
+                stated(row.ask().price()).map(Performance::euros),
+                stated(row.ask().megawatts()));
     }
 
     private static Repricing repricing(BidName name, Wish wish) {

@@ -9,6 +9,7 @@ import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.ledger.Instruction;
@@ -38,7 +39,7 @@ public final class Performance {
 
     static final int DEPOSIT = 10_000;
     private static final int FUNDS = 10_000_000;
-    private static final int NARROW_RANGE = 35;
+    private static final String NO_SLOT = "5a".repeat(Digest.SIZE);
 
     private final Ground ground;
     private final Path clusterFile;
@@ -47,9 +48,25 @@ public final class Performance {
     private final Map<Step.Machine, Map<Step.Via, Door>> doors = new EnumMap<>(Step.Machine.class);
     private final Map<String, String> slotsByWords = new HashMap<>();
     private final List<Played> played = new ArrayList<>();
+
+    /** Each as it was when it was listed. */
+    private final List<AuctionInfo> listings = new ArrayList<>();
+
     private SigningKey key;
-    private int listings;
     private Optional<Digest> open = Optional.empty();
+
+    /** When a step began and ended. */
+    private final class Span {
+        long startedNs;
+        long endedNs;
+
+        Answer time(Supplier<Answer> step) {
+            startedNs = ground.nowNs();
+            Answer answer = step.get();
+            endedNs = ground.nowNs();
+            return answer;
+        }
+    }
 
     private Performance(Ground ground, Path root) {
         this.ground = ground;
@@ -87,50 +104,52 @@ public final class Performance {
         return new Money(euros * 100L);
     }
 
+    static int unlessStandard(int deposit) {
+        return deposit == DEPOSIT ? 0 : deposit;
+    }
+
     /** Takes the next step, and the one after it too if they overlap. What stands is looked at only once both have ended. */
     private void take(Iterator<Step> steps, Runnable endOverlapping) {
         Step step = steps.next();
-        Map<Row, String> slots = new HashMap<>();
+        Span span = new Span();
         Supplier<Ground.Ending> end = () -> new Ground.Ending(Answer.NONE, false);
         if (step instanceof Step.Event event) {
-            undergo(event);
-        } else if (step instanceof Step.Command command && findSlots(command, slots)) {
-            end = ground.start(command, () -> give(command, slots));
+            span.time(() -> undergo(event));
+        } else if (step instanceof Step.Command command) {
+            Door.Call call = call(command);
+            end = ground.start(command, () -> span.time(() -> give(call)));
             if (command.fault().overlapsNext() && steps.hasNext()) {
                 Supplier<Ground.Ending> later = end;
                 take(steps, () -> {
                     endOverlapping.run();
-                    record(step, slots, later.get(), Optional.empty());
+                    record(step, span, later.get(), Optional.empty());
                 });
                 return;
             }
         }
         Ground.Ending ending = end.get();
         endOverlapping.run();
-        record(step, slots, ending, ground.standing());
+        record(step, span, ending, ground.standing());
     }
 
-    private void record(Step step, Map<Row, String> slots, Ground.Ending ending, Optional<List<Shown>> standing) {
-        if (step instanceof Step.Command command && ending.answer().verdict() == Answer.Verdict.CONFIRMED) {
-            ending.answer().bids().stream()
-                    .filter(bid -> bid.state() == Shown.State.STANDS)
-                    .filter(bid -> command.on(bid.lot()).stream()
-                                    .filter(row -> row.ask().equals(bid.ask()))
-                                    .count()
-                            == 1)
-                    .forEach(bid -> slotsByWords.put(bid.words(), bid.slot()));
-        }
-        played.add(new Played(step, slots, ending.answer(), standing, ground.traffic(), ending.sent()));
+    private void record(Step step, Span span, Ground.Ending ending, Optional<List<Shown>> standing) {
+        ending.answer().bids().forEach(bid -> slotsByWords.put(bid.words(), bid.slot()));
+        played.add(new Played(
+                step, ending.answer(), standing, ground.traffic(), ending.sent(), span.startedNs, span.endedNs));
     }
 
-    private boolean findSlots(Step.Command command, Map<Row, String> slots) {
+    private Door.Call call(Step.Command command) {
+        Map<Row, String> slots = new HashMap<>();
         command.rows().stream()
                 .filter(row -> row.slotOf().isPresent())
-                .forEach(row -> slots.put(row, slotsByWords.getOrDefault(row.lot() + " " + row.slotOf(), "")));
-        return !slots.containsValue("");
+                .forEach(row -> slots.put(row, slotsByWords.getOrDefault(row.lot() + " " + row.slotOf(), NO_SLOT)));
+        boolean isBehind = command.via() == Step.Via.BEHIND && listings.size() > 1;
+        return new Door.Call(
+                command, slots, isBehind ? listings.get(listings.size() - 2) : ground.call(ground::auction));
     }
 
-    private Answer give(Step.Command command, Map<Row, String> slots) {
+    private Answer give(Door.Call call) {
+        Step.Command command = call.command();
         Path damaged = folders.get(command.machine()).resolve("key-99.json");
         ground.onDamage(command.machine(), () -> {
             try {
@@ -140,7 +159,7 @@ public final class Performance {
             }
         });
         try {
-            return door(command).give(command, slots);
+            return door(command).give(call);
         } finally {
             ground.onDamage(command.machine(), () -> {});
             var _ = damaged.toFile().delete();
@@ -149,10 +168,12 @@ public final class Performance {
 
     private Door door(Step.Command command) {
         return doors.get(command.machine())
-                .computeIfAbsent(command.via(), via -> ground.door(via, clusterFile, folders.get(command.machine())));
+                .computeIfAbsent(
+                        command.via() == Step.Via.BEHIND ? Step.Via.JAVA : command.via(),
+                        via -> ground.door(via, clusterFile, folders.get(command.machine())));
     }
 
-    private void undergo(Step.Event event) {
+    private Answer undergo(Step.Event event) {
         switch (event) {
             case RESTART -> endPrograms(Step.Machine.MAIN);
             case NEXT_DAY -> Stream.of(Step.Machine.values()).forEach(this::endPrograms);
@@ -167,13 +188,14 @@ public final class Performance {
                 });
         }
         ground.undergo(event);
+        return Answer.NONE;
     }
 
     private void giveOrders(Step.Event event) {
         switch (event) {
             case CANCEL -> cancel();
             case POSTPONE -> list(Money.MAX);
-            case NARROW -> list(euros(NARROW_RANGE));
+            case NARROW -> list(euros(Step.Event.NARROW_RANGE));
             case DROP_NORTH ->
                 open.ifPresent(id -> order(new Instruction.WithdrawLots(id, List.of(Row.LOTS.indexOf(Row.WHOLE)))));
             case REVOKE -> {
@@ -200,12 +222,14 @@ public final class Performance {
         Listing listing = new Listing(
                 NAME,
                 // No time passes before the first step, and an equal listing would be the cancelled one.
-                ground.nowNs() + Duration.ofDays(20).plusSeconds(listings++).toNanos(),
+                ground.nowNs()
+                        + Duration.ofDays(20).plusSeconds(listings.size()).toNanos(),
                 List.of(lot.apply(Row.WHOLE), lot.apply(Row.DIVISIBLE).with(Product.megawatts(1000, 60))));
         Digest id = listing.id(ground.cluster());
         order(new Instruction.ListAuction(
                 listing, new Sealer(ground.cluster(), id).reserves(List.of(Money.ZERO, Money.ZERO), random)));
         open = Optional.of(id);
+        listings.add(ground.auction());
     }
 
     private void order(Instruction instruction) {

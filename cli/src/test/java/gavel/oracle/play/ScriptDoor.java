@@ -3,8 +3,6 @@ package gavel.oracle.play;
 import com.fasterxml.jackson.databind.JsonNode;
 import gavel.cli.Served;
 import gavel.oracle.history.Answer;
-import gavel.oracle.history.Row;
-import gavel.oracle.history.Step;
 import gavel.protocol.file.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,15 +25,8 @@ public record ScriptDoor(Process program, Runnable afterwards) implements Door {
     }
 
     @Override
-    public Answer give(Step.Command command, Map<Row, String> slots) {
-        JsonNode line = Json.mapper()
-                .valueToTree(Map.of(
-                        "verb",
-                        command.verb(),
-                        "rows",
-                        command.rows().stream()
-                                .map(row -> Door.cells(row, slots))
-                                .toList()));
+    public Answer give(Call call) {
+        JsonNode line = Json.mapper().valueToTree(Map.of("verb", call.command().verb(), "rows", call.cells()));
         try {
             program.outputWriter().append(line + "\n").flush();
             JsonNode answer = Json.decode(

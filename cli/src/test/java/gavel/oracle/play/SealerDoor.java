@@ -11,6 +11,7 @@ import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
@@ -20,7 +21,6 @@ import gavel.protocol.file.ClusterFile;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -28,7 +28,8 @@ import java.util.concurrent.TimeUnit;
  * or for the reference {@code undated}, without a clock. */
 record SealerDoor(Path clusterFile, Path folder) implements Door {
     @Override
-    public Answer give(Step.Command command, Map<Row, String> slots) {
+    public Answer give(Call call) {
+        Step.Command command = call.command();
         try (Network network = new Network(ClusterFile.read(clusterFile))) {
             Client client = network.client();
             AuctionInfo auction = Futures.await(client.reader().auction(Performance.NAME));
@@ -36,8 +37,11 @@ record SealerDoor(Path clusterFile, Path folder) implements Door {
             Fate fate = Futures.join(bidding.send(seal(bidding, command.rows().getFirst()))
                     .getFirst()
                     .completeOnTimeout(new Fate.Unknown(), Futures.PATIENCE.toSeconds(), TimeUnit.SECONDS));
-            return new Answer(
-                    fate.rank().isPresent() ? Answer.Verdict.CONFIRMED : Answer.Verdict.UNCONFIRMED, List.of(), "");
+            return switch (fate) {
+                case Fate.Acknowledged _ -> new Answer(Answer.Verdict.CONFIRMED, List.of(), "");
+                case Fate.Refused(Reason reason) -> new Answer(Answer.Verdict.FAILED, List.of(), reason.name());
+                default -> new Answer(Answer.Verdict.UNCONFIRMED, List.of(), "");
+            };
         }
     }
 

@@ -1,0 +1,61 @@
+package gavel.oracle.model;
+
+import gavel.oracle.model.Course.Send;
+import gavel.oracle.model.Course.Stop;
+import gavel.oracle.model.Course.Warning;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The manual's {@code bid again}. It "copies the last word on each line of the cancelled listings, if you have given nothing for
+ * that line in the new listing. Of withdrawals it copies only its folder's unconfirmed ones."
+ */
+record Carrying(Reading reading) {
+    Stream<Course> courses() {
+        Terms terms = reading.terms();
+        Stream<Place> withdrawn = reading.world()
+                .pending(reading.given().machine())
+                .filter(it -> terms.isCancelled(it) && it.bids().isEmpty() && !it.isBook())
+                .map(Instruction::place);
+        List<Instruction> unconfirmedCopies = reading.pending()
+                .filter(it -> it.isCopy()
+                        && reading.hoped().last(it.place()).orElseThrow().equals(it))
+                .toList();
+        // It "names void bids without placing them, and exits with 1".
+        Course rest = Send.NOTHING
+                .resending(unconfirmedCopies)
+                .warning(reading.hoped().voided().isEmpty() ? Warning.NEVER : Warning.ALWAYS);
+        return Course.together(Stream.concat(
+                Stream.concat(reading.hoped().lines().stream(), withdrawn)
+                        .distinct()
+                        .map(this::courses),
+                Stream.of(Stream.of(rest))));
+    }
+
+    private Stream<Course> courses(Place place) {
+        Instruction word = reading.hoped().lastCancelled(place).orElse(null);
+        if (word == null
+                || reading.terms().voids(word, place.lot())
+                || (!word.bids().containsKey(place) && reading.world().hasArrived(word))) {
+            return Stream.of(Send.NOTHING);
+        }
+        List<Instruction> since = reading.hoped().history(place).stream()
+                .filter(it -> !reading.terms().isCancelled(it))
+                .toList();
+        if (since.stream().anyMatch(it -> !it.isCopy() || !word.isLaterThan(it))) {
+            return Stream.of(Send.NOTHING);
+        }
+        Instruction copy = word.copied(reading.given().step(), reading.terms(), place);
+        if (copy.bids().values().stream()
+                .anyMatch(bid -> bid.ask().price() > reading.terms().highestPrice())) {
+            return since.isEmpty() ? Stream.of(Stop.MISFIT) : Stream.of(Stop.MISFIT, Send.NOTHING);
+        }
+        boolean isBid = !copy.bids().isEmpty();
+        Course copied = isBid ? Send.of(copy) : new Send(List.of(copy), List.of(), Map.of(), Warning.NEVER);
+        // The manual does not say whether an older copy was "given", or whether a book or a lot's withdrawal is one for
+        // each line.
+        boolean isSure = since.isEmpty() && (isBid || word.place().equals(place));
+        return isSure ? Stream.of(copied) : Stream.of(copied, Send.NOTHING);
+    }
+}

@@ -1,0 +1,92 @@
+package gavel.oracle.model;
+
+import gavel.oracle.history.Row;
+import gavel.oracle.history.Step;
+import gavel.oracle.model.Course.Send;
+import gavel.oracle.model.Course.Stop;
+import gavel.oracle.model.Course.Warning;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The manual's "Changing a bid", for one row. */
+record Changing(Reading reading, Row row) {
+    static Stream<Course> courses(Reading reading) {
+        return Course.together(reading.given().rows().stream().map(row -> new Changing(reading, row).courses()));
+    }
+
+    private Stream<Course> courses() {
+        if (reading.given().verb() == Step.Verb.REPLACE) {
+            return Stream.of(replace());
+        } else if (row.ask().isPresent()) {
+            return withdrawDescribed();
+        }
+        return row.reference().isEmpty() ? Stream.of(withdraw(named())) : withdrawByReference();
+    }
+
+    /** It "stops unless the name fits exactly one standing bid", which "keeps its line and its reference, and its deposit". */
+    private Course replace() {
+        Map<Place, Bid> found = fitting(reading.mayStand());
+        if (found.size() != 1) {
+            return Stop.MISFIT;
+        }
+        Place line = found.keySet().iterator().next();
+        Bid old = found.get(line);
+        return reading.sets(
+                line, new Bid(row.ask(), old.reference(), row.deposit() > 0 ? row.deposit() : old.deposit()));
+    }
+
+    /** "It exits with 1 if you have never had a bid there." The manual does not say whether void bids or unseen books' rows count. */
+    private Send withdraw(Place place) {
+        boolean had = reading.hoped().lines().stream()
+                .filter(place::covers)
+                .anyMatch(line -> reading.hoped().history(line).stream()
+                        .anyMatch(it ->
+                                it.bids().containsKey(line) && !reading.terms().voids(it, line.lot())));
+        boolean mayHaveHad = reading.hoped().lines().stream().anyMatch(place::covers)
+                || reading.world()
+                        .such((it, _) -> it.isBook())
+                        .anyMatch(book -> book.bids().keySet().stream().anyMatch(place::covers));
+        return reading.ends(place).warning(had ? Warning.NEVER : mayHaveHad ? Warning.MAYBE : Warning.ALWAYS);
+    }
+
+    /** It "ends the line on which it finds that bid", and "can be repeated until the line has another bid". */
+    private Stream<Course> withdrawByReference() {
+        Map<Place, Bid> found = fitting(reading.mayWin());
+        if (found.size() > 1) {
+            return Stream.of(Stop.MISFIT);
+        } else if (found.size() == 1) {
+            return found.keySet().stream().map(reading::ends);
+        }
+        Map<Place, Bid> withdrawn = fitting(reading.hoped().withdrawn());
+        Stream<Course> repeats = withdrawn.keySet().stream().map(reading::ends);
+        if (reading.given().command().namesLotOf(row) && Place.isNamed(row) && row.line() == 0) {
+            return Stream.concat(repeats, Stream.of(withdraw(Place.named(row))));
+        }
+        return withdrawn.size() == 1 ? repeats : Stream.concat(repeats, Stream.of(Stop.MISFIT));
+    }
+
+    /** It "stops unless the row names one bid and is true of it, or was when it was withdrawn". */
+    private Stream<Course> withdrawDescribed() {
+        Map<Place, Bid> found = fitting(reading.mayWin());
+        Map<Place, Bid> named = found.isEmpty() ? fitting(reading.hoped().withdrawn()) : found;
+        Stream<Course> ends = named.keySet().stream()
+                .filter(line -> found.size() <= 1 && named.get(line).ask().equals(row.ask()))
+                .map(reading::ends);
+        boolean isClear = named.size() == 1
+                && named.values().stream().allMatch(bid -> bid.ask().equals(row.ask()));
+        return isClear ? ends : Stream.concat(ends, Stream.of(Stop.MISFIT));
+    }
+
+    private Place named() {
+        return row.line() > 0 ? Place.numbered(row.lot(), row.line()) : Place.lot(row.lot());
+    }
+
+    private Map<Place, Bid> fitting(Map<Place, Bid> bids) {
+        Map<Place, Bid> fitting = new HashMap<>(bids);
+        fitting.entrySet()
+                .removeIf(bid -> !named().covers(bid.getKey())
+                        || !(row.reference().isEmpty() || bid.getValue().hasReferenceOf(row)));
+        return fitting;
+    }
+}

@@ -1,0 +1,54 @@
+package gavel.oracle.model;
+
+import gavel.oracle.history.Step.Machine;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * "An instruction sets a line, withdraws a line or a lot, or sets the book": from its date on, its place has just these bids.
+ *
+ * @param step the one that sealed it. That of a copy is later than its date
+ * @param listing counted from 0
+ * @param bars how many revocations and suspensions came before it
+ */
+record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, boolean isCopy) {
+    /**
+     * @param order the number of its step, or a little less than that of one which it cannot be told from
+     * @param latestNs when its command ended
+     */
+    record Date(double order, long latestNs, Machine by) {}
+
+    /**
+     * Where an instruction is.
+     *
+     * @param folders those that have stored it
+     * @param senders how many programs may be sending it
+     */
+    record Whereabouts(boolean arrived, Set<Machine> folders, int senders) {
+        Whereabouts arrive() {
+            return new Whereabouts(true, folders, 0);
+        }
+
+        Whereabouts withSenders(int more) {
+            return arrived ? this : new Whereabouts(false, folders, senders + more);
+        }
+    }
+
+    boolean isBook() {
+        return place.equals(Place.BOOK);
+    }
+
+    boolean isLaterThan(Instruction other) {
+        return date.order > other.date.order;
+    }
+
+    Instruction dated(double order) {
+        return new Instruction(step, new Date(order, date.latestNs, date.by), listing, bars, place, bids, isCopy);
+    }
+
+    /** What {@code bid again} makes of it, for all of its place or for one line. */
+    Instruction copied(int by, Terms terms, Place part) {
+        Map<Place, Bid> kept = bids.containsKey(part) ? Map.of(part, bids.get(part)) : Map.of();
+        return new Instruction(by, date, terms.listing(), terms.bars(), part, kept, true);
+    }
+}
