@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>gavel</groupId>
   <artifactId>gavel-parent</artifactId>
-  <version>5.0.0</version>
+  <version>6.0.0</version>
   <packaging>pom</packaging>
   <name>Gavel</name>
   <description>A sealed-bid auction cluster</description>
@@ -25,6 +25,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <jvm.flags>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:Tier3DelayOn=100000</jvm.flags>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.flags>
+    <!-- The linters compile into another, so that they can run beside the tests. -->
+    <build.folder>target</build.folder>
+    <!-- Test classes run side by side, one for every five cores, since some start whole clusters. -->
+    <forks>0.2C</forks>
     <vertx.version>5.2.3</vertx.version>
   </properties>
 
@@ -37,7 +41,7 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
-      <!-- Dialer and Loop use Vert.x's internal packages, which any release may change. -->
+      <!-- ListeningTransport implements Vert.x's transport SPI, which any release may change. -->
       <dependency>
         <groupId>io.vertx</groupId>
         <artifactId>vertx-stack-depchain</artifactId>
@@ -111,6 +115,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <groupId>de.thetaphi</groupId>
@@ -157,8 +162,7 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>${jvm.flags}</argLine>
-          <!-- Test classes run side by side, one for every five cores, since some start whole clusters. -->
-          <forkCount>0.2C</forkCount>
+          <forkCount>${forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>
@@ -179,6 +183,21 @@
   </build>
 
   <profiles>
+    <!-- With -Donly=core, the modules that core depends on are in the build, and their tests are not. -->
+    <profile>
+      <id>another-module</id>
+      <activation>
+        <property>
+          <name>only</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/main/java/gavel/${only}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
     <!-- The formatter and Error Prone on all code, and NullAway on source alone. A warning fails the build. -->
     <profile>
       <id>lint</id>

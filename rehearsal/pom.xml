@@ -4,7 +4,7 @@
   <parent>
     <groupId>gavel</groupId>
     <artifactId>gavel-parent</artifactId>
-    <version>5.0.0</version>
+    <version>6.0.0</version>
   </parent>
   <artifactId>gavel-rehearsal</artifactId>
   <description>Workloads, local clusters, faults, the record checker and the simulator</description>
@@ -12,6 +12,8 @@
   <properties>
     <!-- It looks only at files that it has made itself. -->
     <forbiddenapis.skip>true</forbiddenapis.skip>
+    <!-- Fewer than elsewhere, since these clusters are the largest and their days are short. -->
+    <forks>0.125C</forks>
   </properties>
 
   <dependencies>
@@ -50,8 +52,6 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <!-- Fewer than elsewhere, since these clusters are the largest and their days are short. -->
-              <forkCount>0.125C</forkCount>
               <excludedGroups>all-cores</excludedGroups>
             </configuration>
           </execution>

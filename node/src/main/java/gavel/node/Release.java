@@ -2,7 +2,7 @@ package gavel.node;
 
 /** What this build says of itself. */
 public final class Release {
-    public static final String VERSION = "5.0.0";
+    public static final String VERSION = "6.0.0";
 
     private Release() {}
 }

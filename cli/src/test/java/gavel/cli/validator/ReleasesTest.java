@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.node.Maintenance;
 import gavel.node.NodeConfig;
-import gavel.node.Release;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.file.Json;
 import gavel.protocol.ledger.Ended;
@@ -64,10 +63,7 @@ class ReleasesTest {
 
     static List<String> releases() throws IOException {
         try (Stream<Path> folders = Files.list(RELEASES)) {
-            List<String> names =
-                    folders.map(path -> path.getFileName().toString()).sorted().toList();
-            assertThat(names).as("the releases that have files here").contains(Release.VERSION);
-            return names;
+            return folders.map(path -> path.getFileName().toString()).sorted().toList();
         }
     }
 

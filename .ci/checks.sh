@@ -1,0 +1,110 @@
+# shellcheck shell=bash disable=SC2154
+# `./gavel check` and `./gavel test`. Both compile once, and then run their parts side by side.
+# Each module's tests have a Maven of their own, because one Maven would make a module wait for the tests of those that it uses.
+
+logs=$root/target/checks
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+
+# Arguments are Maven's, and go to one run that compiles and tests.
+run_check() {
+  if (($# > 0)); then
+    maven test "$@"
+    return
+  fi
+  start
+  maven -q -T4 test-compile
+  GAVEL_LEAVE_OUT=$root/.ci/slow-tests.txt side_by_side core cli client node protocol crypto rehearsal wire
+  report
+}
+
+run_test() {
+  if (($# > 0)); then
+    rm -rf "$root/cli/target/unpacked"
+    maven -T2 -Plint verify "$@"
+    return
+  fi
+  if ! command -v npm >/dev/null; then
+    echo "gavel: the web tests need Node.js 20.19 or later, and Chromium: 'sudo apt-get install npm chromium'." >&2
+    exit 69
+  fi
+  start
+  rm -rf "$root/cli/target/unpacked"
+  maven -q -T4 -DskipTests verify
+  install_built "$wanted"
+  (cd "$root/web" && npm ci --ignore-scripts --silent)
+  # The longest come first. The replay needs the environment that Python's check makes.
+  side_by_side cli rehearsal web "python replay" "node package client" simulator "core protocol wire crypto narrow_vectors" "format lint web_lint"
+  report
+}
+
+part() {
+  case $name in
+    format) maven spotless:check ;;
+    lint) rm -rf "$root"/*/target/lint && in_spare_time maven -T2 -fae -Plint -Dspotless.check.skip -Dbuild.folder=target/lint test-compile ;;
+    web_lint) npm --prefix "$root/web" run lint ;;
+    web) npm --prefix "$root/web" test ;;
+    python) "$root/python/check" ;;
+    replay) "$root/cli/src/test/oracle" replay 9 ;;
+    package) tests_of cli failsafe:integration-test failsafe:verify ;;
+    narrow_vectors) tests_of crypto surefire:test@256-bit-vectors ;;
+    simulator) in_spare_time tests_of rehearsal surefire:test@all-cores ;;
+    *) tests_of "$name" surefire:test@default-test ;;
+  esac
+}
+
+# The phase `compile` does nothing here but tell Maven where the modules' classes are.
+tests_of() {
+  maven -pl "$1" -am -Donly="$1" -Dmaven.main.skip -Dmaven.resources.skip -DtempDir="surefire-$name" \
+    ${GAVEL_LEAVE_OUT:+"-Dsurefire.excludesFile=$GAVEL_LEAVE_OUT"} compile "${@:2}" &&
+    grep -q "Tests run: [1-9]" "$logs/$name.log"
+}
+
+# For what keeps cores busy and reads no clock. It would otherwise make a real cluster miss a close.
+in_spare_time() {
+  renice -n 19 -p "$(exec sh -c 'echo $PPID')" >/dev/null
+  "$@"
+}
+
+start() {
+  rm -rf "$logs"
+  mkdir -p "$logs"
+  find_java javac
+  echo "gavel: compiling..."
+}
+
+# Each argument is a list of parts that run in turn. One list runs for every four cores.
+side_by_side() {
+  read -ra parts <<<"$*"
+  echo "gavel: running $*. Their output goes to $logs."
+  printf '%s\n' "$@" | xargs -L 1 -P $(((cores + 3) / 4)) "$root/gavel" parts
+}
+
+run_parts() {
+  local name began outcome
+  for name; do
+    began=$SECONDS outcome=passed
+    (part) >"$logs/$name.log" 2>&1 </dev/null || outcome=FAILED
+    printf '%-15s %s after %d s\n' "$name" "$outcome" $((SECONDS - began)) | tee "$logs/$name.outcome"
+  done
+}
+
+report() {
+  local name failed=()
+  for name in "${parts[@]}"; do
+    if ! grep -qs passed "$logs/$name.outcome"; then
+      failed+=("$name")
+      printf '\n======== %s ========\n' "$name"
+      cat "$logs/$name.log"
+    fi
+  done
+  echo
+  for name in "${parts[@]}"; do
+    cat "$logs/$name.outcome"
+    grep -aE 'Tests run:.*Skipped: [0-9]+$|^ℹ (pass|fail) |^[0-9]+ (passed|failed).* in ' "$logs/$name.log" || true
+  done
+  if ((${#failed[@]} > 0)); then
+    echo "gavel: FAILED after $SECONDS s: ${failed[*]}" >&2
+    exit 1
+  fi
+  echo "gavel: all passed in $SECONDS s."
+}
