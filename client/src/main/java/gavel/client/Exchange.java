@@ -5,7 +5,6 @@ import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
@@ -109,12 +108,9 @@ public final class Exchange {
         return cancel(new Instruction.Cancel(auction, reason));
     }
 
-    /** The same for one that is to be listed again with this close. Its lots keep their room until then, unless it has the rules of 4.0.0. */
+    /** The same for one that is to be listed again with this close. Its lots keep their room until then. */
     public UrgentOrder cancel(AuctionInfo auction, String reason, long newCloseNs) {
-        return cancel(new Instruction.Cancel(
-                auction.id(),
-                Optional.of(newCloseNs).filter(_ -> auction.rules().has(Edition.V5)),
-                reason));
+        return cancel(new Instruction.Cancel(auction.id(), Optional.of(newCloseNs), reason));
     }
 
     private UrgentOrder cancel(Instruction.Cancel cancel) {
@@ -144,17 +140,11 @@ public final class Exchange {
                         nowNs -> send(Order.sign(cluster, key, nowNs, new Order.After(height, readmit)))));
     }
 
-    /** The date of the last one. It is empty if the ledger remembers none, or the validators run 4.0.0. */
+    /** The date of the last one. It is empty if the ledger remembers none. */
     public CompletableFuture<Optional<Long>> readmittedNs(String account) {
-        return Futures.orElse(
-                Futures.map(
-                        ask(
-                                Urls.readmission(Names.check("account", account)),
-                                Replies.Readmission.class,
-                                Optional.empty()),
-                        Replies.Readmission::issuedNs),
-                error -> error instanceof ClusterException e && e.isRefusal(),
-                () -> CompletableFuture.completedFuture(Optional.empty()));
+        return Futures.map(
+                ask(Urls.readmission(Names.check("account", account)), Replies.Readmission.class, Optional.empty()),
+                Replies.Readmission::issuedNs);
     }
 
     /**
@@ -248,14 +238,13 @@ public final class Exchange {
                 said -> new UrgentOrder.Holders(said.size(), Collections.frequency(said, true)));
     }
 
-    /** Whether each validator that answers would vote for a handover to this cluster. One on 4.0.0 lacks the route, and votes for any. */
+    /** Whether each validator that answers would vote for a handover to this cluster. */
     CompletableFuture<List<Boolean>> acceptances(Digest next) {
         return Futures.then(
                 client.clock().dateNs(),
                 _ -> askEach(
                         client.withPass(Call.get(Urls.acceptance(next)), key),
-                        reply -> reply.status() == 404
-                                || reply.as(Replies.Acceptance.class).accepted(),
+                        reply -> reply.as(Replies.Acceptance.class).accepted(),
                         HOLDER_PATIENCE_S));
     }
 
@@ -426,8 +415,7 @@ public final class Exchange {
         }
         if (!said.proven()
                 && said.outcome() instanceof Outcome.Refused refused
-                && List.of(Refusal.NO_ROOM, Refusal.NOT_UPGRADED, Refusal.TOO_MANY_AUCTIONS)
-                        .contains(refused.refusal())) {
+                && List.of(Refusal.NO_ROOM, Refusal.TOO_MANY_AUCTIONS).contains(refused.refusal())) {
             // The log has not decided it, and a validator that judged otherwise may have passed it on.
             throw new ClusterException(false, refused.refusal().explanation());
         }

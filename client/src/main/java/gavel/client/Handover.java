@@ -126,17 +126,13 @@ public final class Handover {
         });
     }
 
-    /** Validators on 4.0.0 refuse the question. */
     private static CompletableFuture<Edition> rules(Client client) {
-        return Futures.orElse(
-                new Inquiry<>(
-                                client,
-                                0,
-                                Call.get(Urls.RULES),
-                                reply -> reply.as(Replies.Rules.class).edition())
-                        .agreed(),
-                error -> error instanceof ClusterException it && it.isRefusal(),
-                () -> CompletableFuture.completedFuture(Edition.V4));
+        return new Inquiry<>(
+                        client,
+                        0,
+                        Call.get(Urls.RULES),
+                        reply -> reply.as(Replies.Rules.class).edition())
+                .agreed();
     }
 
     private CompletableFuture<Boolean> requireRunning(int shard) {

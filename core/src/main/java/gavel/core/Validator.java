@@ -188,7 +188,6 @@ public final class Validator {
         return self.liveness().living().stream()
                 .filter(it -> it == self.validator() ? votes() : self.liveness().voting(it))
                 .filter(it -> sealedEarly(it).isEmpty())
-                .filter(it -> knowsTheRules(self.shardPeers().get(it - 1)))
                 .toList();
     }
 
@@ -340,7 +339,13 @@ public final class Validator {
         self.congestion().tick();
         retireRuns();
         heap.apportion(log.ledger().accountCount());
-        self.liveness().beat(votes() || opens(), backlogNs, mayRest, heap.lotsThatFit(), this::send);
+        self.liveness()
+                .beat(
+                        votes() || opens(),
+                        backlogNs,
+                        mayRest,
+                        heap.lotsThatFit(),
+                        beat -> self.host().send(self.shardPeers(), beat));
         refill.tick();
         cancelled.tick();
         if (self.active() && !refilled) {
@@ -360,24 +365,6 @@ public final class Validator {
                 && cancelled.isIdle()
                 && runs.values().stream().allMatch(AuctionRun::isRefilled);
         return true;
-    }
-
-    /** A peer that lacks the rules cannot know that it is left behind. Hearing no votes, it says that it is not ready. */
-    private void send(Message.Heartbeat beat) {
-        List<Peer> behind = self.shardPeers().stream()
-                .filter(peer -> self.liveness().alive(peer.validator()) && !knowsTheRules(peer))
-                .toList();
-        self.host()
-                .send(
-                        self.shardPeers().stream()
-                                .filter(peer -> !behind.contains(peer))
-                                .toList(),
-                        beat);
-        behind.forEach(peer -> self.send(peer, beat.inactive()));
-    }
-
-    private boolean knowsTheRules(Peer peer) {
-        return self.host().knows(peer, log.ledger().rules());
     }
 
     private void followLedger() {

@@ -12,12 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -30,10 +28,7 @@ public final class LogNet {
     /** Everything sent to a running process, whether or not it arrived. */
     public final List<Packet> traffic = new ArrayList<>();
 
-    /** The processes that run 4.0.0. */
-    public final Set<Peer> outdated;
-
-    public Predicate<Packet> lose = _ -> false;
+    public Predicate<Packet> lose;
 
     /** What each message takes on top of its millisecond. */
     public int delayMs;
@@ -45,8 +40,12 @@ public final class LogNet {
     private final Map<Peer, Integer> boots = new HashMap<>();
     private long nowMs;
 
-    public LogNet(TestCluster keys, Peer... outdated) {
-        this.outdated = new HashSet<>(List.of(outdated));
+    public LogNet(TestCluster keys) {
+        this(keys, _ -> false);
+    }
+
+    public LogNet(TestCluster keys, Predicate<Packet> lose) {
+        this.lose = lose;
         this.keys = keys;
         for (int shard = 0; shard < keys.cluster().shards(); shard++) {
             for (int validator = 1; validator <= keys.cluster().size(); validator++) {
@@ -122,7 +121,6 @@ public final class LogNet {
 
     private Node load(Peer peer) {
         ManualHost host = disks.getOrDefault(peer, new ManualHost());
-        host.outdated = outdated;
         Self self = new Self(keys.cluster(), peer, keys.identity(peer.validator()), host);
         Node node = new Node(host, self, new ControlLog(self, () -> 0, () -> {}));
         up.put(peer, node);

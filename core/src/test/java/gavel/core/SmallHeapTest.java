@@ -67,7 +67,6 @@ class SmallHeapTest {
     private final List<Fetched> fetches = new ArrayList<>();
     private BiPredicate<Peer, Message> withheld = (_, _) -> false;
     private TestCluster keys = TestCluster.of(4, 3, 1);
-    private Set<Peer> outdated = Set.of();
     private Optional<Digest> heldBack = Optional.empty();
     private IntFunction<Listing.Lot> lotAt = lot -> Listing.Lot.named("lot-" + lot);
 
@@ -171,7 +170,6 @@ class SmallHeapTest {
         hosts.clear();
         up.clear();
         keys = TestCluster.of(4, 3, 1, Edition.V4);
-        outdated = Set.of(new Peer(1, 0));
         begin();
 
         list(LIMIT / 3, Duration.ofHours(1));
@@ -599,7 +597,7 @@ class SmallHeapTest {
     private void start(int number, NavigableMap<byte[], byte[]> disk, boolean isFirst) {
         Peer self = new Peer(number, 0);
         NetworkedHost host = new NetworkedHost(agenda, random, disk, (to, message) -> send(self, to, message));
-        host.outdated = outdated;
+        host.newestRules = keys.cluster().roster().rules();
         host.heapBytes = number == SMALL ? HEAP_BYTES : Long.MAX_VALUE;
         if (isFirst) {
             Validator.genesis(host);

@@ -1,7 +1,6 @@
 package gavel.core;
 
 import gavel.core.host.Host;
-import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.protocol.Edition;
 import gavel.wire.Digest;
@@ -9,15 +8,13 @@ import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** What the unit tests' hosts share: a clock on an {@link Agenda}, and a disk in memory. */
 public abstract class VirtualHost implements Host, Store {
-    /** The processes that run 4.0.0. */
-    public Set<Peer> outdated = Set.of();
+    public Edition newestRules = Edition.NEWEST;
 
     /** How far the physical clock is ahead. */
     public long skewNs;
@@ -51,8 +48,8 @@ public abstract class VirtualHost implements Host, Store {
     }
 
     @Override
-    public boolean knows(Peer peer, Edition rules) {
-        return !outdated.contains(peer);
+    public Edition newestRules() {
+        return newestRules;
     }
 
     @Override

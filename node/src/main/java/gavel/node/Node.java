@@ -16,7 +16,6 @@ import gavel.node.keys.KeyFolder;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Incoming;
 import gavel.node.net.Network;
-import gavel.node.net.Protocols;
 import gavel.node.net.Site;
 import gavel.node.net.SocketWatcher;
 import gavel.node.store.DamagedCopies;
@@ -165,9 +164,9 @@ public final class Node implements AutoCloseable {
         return open(config, site -> site.watchedBy(sockets), wrap, inbound, requests);
     }
 
-    /** Starts as a build that speaks these versions would. */
-    static Node start(NodeConfig config, Protocols protocols) throws IOException {
-        return open(config, site -> site.speaking(protocols), UnaryOperator.identity(), (_, _) -> true, _ -> true);
+    /** Starts as a build that speaks this version would. */
+    static Node start(NodeConfig config, int protocol) throws IOException {
+        return open(config, site -> site.speaking(protocol), UnaryOperator.identity(), (_, _) -> true, _ -> true);
     }
 
     private static Node open(

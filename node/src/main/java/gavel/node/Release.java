@@ -4,5 +4,8 @@ package gavel.node;
 public final class Release {
     public static final String VERSION = "6.0.0";
 
+    /** The version of what validators say to each other. A release speaks no other, so raise it when a message changes. */
+    public static final int PROTOCOL = 7;
+
     private Release() {}
 }

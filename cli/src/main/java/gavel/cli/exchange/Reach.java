@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * Where a suspension or a revocation has voided bids. Its outcome speaks only of the auctions that were unsettled when it was logged.
  *
  * @param missed those in which the bids count, and which were unsettled or had yet to close when it was first given
- * @param unknown those that have closed and settled since, if the validators are on 4.0.0 or have retired, and so cannot say
+ * @param unknown those that have closed and settled since, if the validators have retired, or their cluster never had the account
  * @param earlier those of the last close before that, if the bids count there. The order may have been given on another machine first
  */
 record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<Named> earlier) {
@@ -73,7 +73,7 @@ record Reach(List<Named> reached, List<Named> missed, List<Named> unknown, List<
         try {
             (isVoid.test(auction.auction()) ? reached : earlier).add(auction);
         } catch (ClusterException _) {
-            // Validators that are still on 4.0.0 cannot say, and this attempt could not have reached it.
+            // This attempt could not have reached it.
         }
     }
 }

@@ -10,6 +10,7 @@ import gavel.client.Times;
 import gavel.client.sheet.Report;
 import gavel.core.host.Peer;
 import gavel.core.lane.ShardLimits;
+import gavel.node.Release;
 import gavel.node.watch.Capacity;
 import gavel.node.watch.Health;
 import gavel.node.watch.Probe;
@@ -229,10 +230,10 @@ final class Ready extends ClusterAction {
                 .filter(other -> other.said().shard() == said.shard())
                 .flatMap(other -> other.health().stream())
                 .toList();
-        String state =
-                process.health().filter(health -> health.isLeftBehindBy(shard)).isPresent()
-                        ? "must upgrade"
-                        : said.state();
+        String state = process.health()
+                .filter(health -> !health.speaksOurProtocol())
+                .map(health -> "on release " + health.release() + ", not " + Release.VERSION)
+                .orElse(said.state());
         if (state.equals(READY) || state.equals(RECOVERING)) {
             state = process.health()
                     .map(health -> health.ready() ? said.state() : health.describe())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Times;
 import gavel.node.NodeConfig;
+import gavel.node.Release;
 import gavel.node.keys.KeyFolder;
 import gavel.node.net.HttpsServer;
 import gavel.node.net.Site;
@@ -24,14 +25,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The third validator answers as 4.0.0 does once it cannot read the log: it calls itself ready, at height 0. */
+/** The third validator runs an earlier release, and calls itself ready. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LeftBehindTest {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
-    private static final int OLD_PROTOCOL = 5;
+    private static final int OLD_PROTOCOL = 6;
 
     @Test
-    void aValidatorThatLacksTheRulesDoesNotCountAsReady(@TempDir Path folder) throws Exception {
+    void aValidatorOfAnotherReleaseDoesNotCountAsReady(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             String exchange = admin.ok("exchange create-key @exchange.key").strip();
             MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
@@ -53,19 +54,21 @@ class LeftBehindTest {
                         _ -> {});
 
                 assertThat(admin.gavel("validator doctor @1/a/validator-0.json").text())
-                        .contains("1 of 2 others are ready");
+                        .contains("1 of 2 others are ready", "spoken by c; install the same release");
+                assertThat(admin.gavel("exchange ready --key @exchange.key --cluster @1/a/cluster.json")
+                                .text())
+                        .contains("on release 5.0.0, not " + Release.VERSION);
             }
         }
     }
 
     private static Health asOfTheOldRelease(Health peer) {
         List<Health.Neighbour> others = Stream.of(1, 2)
-                .map(other -> new Health.Neighbour(other, true, true, Optional.of(OLD_PROTOCOL), Optional.empty()))
+                .map(other -> new Health.Neighbour(other, true, true, Optional.empty()))
                 .toList();
         return new Health(
-                "4.0.0",
+                "5.0.0",
                 OLD_PROTOCOL,
-                Optional.of(OLD_PROTOCOL),
                 peer.cluster(),
                 3,
                 0,
@@ -75,8 +78,7 @@ class LeftBehindTest {
                 false,
                 false,
                 List.of(),
-                Optional.empty(),
-                Optional.empty(),
+                Optional.of(true),
                 peer.warmth(),
                 peer.capacity(),
                 MEMBERS.size(),

@@ -49,9 +49,9 @@ public interface Host {
      */
     void send(List<Peer> to, Message message);
 
-    /** Whether a process, which may be this one, had a release with these rules when it was last connected. */
-    default boolean knows(Peer peer, Edition rules) {
-        return true;
+    /** The newest rules of this release. The simulator names older ones, to leave auctions open as an earlier release would. */
+    default Edition newestRules() {
+        return Edition.NEWEST;
     }
 
     /** Whether this validator's administrator agrees to a handover to the cluster with this id. */

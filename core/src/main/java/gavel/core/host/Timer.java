@@ -1,6 +1,5 @@
 package gavel.core.host;
 
-import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -271,8 +270,6 @@ public enum Timer {
      * Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but only this often.
      */
     ACROSS_SHARDS(ofSeconds(1)),
-    /** How long new rules wait for the last validators to upgrade, once those are so few that they could all be liars. */
-    LAST_UPGRADES(ofDays(7)),
     /** How long after a close an order that is dated before it may still be on its way from the exchange. */
     ORDER_IN_TRANSIT(ofSeconds(10)),
     /**

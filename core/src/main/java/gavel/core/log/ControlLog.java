@@ -226,7 +226,7 @@ public final class ControlLog {
             case LogMessage.SnapshotPage page -> join.onPage(from, page);
             case LogMessage.Vouch vouch -> checkpoints.onVouch(from, vouch);
             case LogMessage.Vouched vouched -> checkpoints.onVouched(vouched);
-            case LogMessage.Knows word -> adoption.onKnows(from, word);
+            case LogMessage.RulesVote vote -> adoption.onVote(from, vote);
         }
     }
 

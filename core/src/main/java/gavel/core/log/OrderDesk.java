@@ -113,8 +113,9 @@ final class OrderDesk {
             reply.accept(refusal(Refusal.BAD_SIGNATURE));
         } else if (!ledger.wants(order)) {
             answer(order, reply);
-        } else if (!adoption.canRead(order.instruction().edition())) {
-            reply.accept(refusal(Refusal.NOT_UPGRADED));
+        } else if (order.instruction() instanceof Instruction.ListAuction && adoption.isDue()) {
+            // An auction keeps the rules of its listing for good, and the new ones are moments away.
+            reply.accept(refusal(Refusal.BUSY));
         } else if (lacksRoom.isPresent()) {
             reply.accept(refusal(lacksRoom.get()));
         } else if (callers < MAX_CALLERS && !mayBeBackdated(order) && pool.add(order, size.get(), true)) {

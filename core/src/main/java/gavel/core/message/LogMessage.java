@@ -167,13 +167,9 @@ public sealed interface LogMessage extends Message {
         }
     }
 
-    /**
-     * Every process of the sender's validator knows this edition of the rules. It goes only to peers that do too.
-     *
-     * @param vote for {@link Command.AdoptRules}, once the sender finds that the cluster can take them
-     */
+    /** A vote for {@link Command.AdoptRules}. */
     @Tag(84)
-    record Knows(Edition edition, Optional<Vote> vote) implements LogMessage {}
+    record RulesVote(Edition edition, Vote vote) implements LogMessage {}
 
     private static boolean large(Body body) {
         return body.commands().stream().anyMatch(LogMessage::large);

@@ -49,10 +49,6 @@ public sealed interface Message
     @Tag(1)
     record Heartbeat(long wallNs, boolean active, long backlogNs, boolean resting, int lotsThatFit, int headsPerSecond)
             implements Message {
-        public Heartbeat inactive() {
-            return new Heartbeat(wallNs, false, backlogNs, resting, lotsThatFit, headsPerSecond);
-        }
-
         @Override
         public boolean rides() {
             return true;

@@ -17,7 +17,6 @@ import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
-import gavel.protocol.Edition;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -323,20 +322,11 @@ public final class Refill {
     }
 
     private void seekWinners() {
-        if (!unsought.isEmpty() && arePeersUpgraded()) {
+        if (!unsought.isEmpty()) {
             unsought.forEach(copier::seekWinners);
             unsought.clear();
             seeking = true;
         }
-    }
-
-    /** A peer on 4.0.0 has no such rows, and would not say so. A cluster that has handed over keeps its rules for good. */
-    private boolean arePeersUpgraded() {
-        return log.ledger().rules() != Edition.V4
-                || (self.active()
-                        && self.shardPeers().stream()
-                                .filter(peer -> self.liveness().alive(peer.validator()))
-                                .allMatch(peer -> self.host().knows(peer, Edition.V5)));
     }
 
     private void end(Turn current) {

@@ -17,95 +17,69 @@ import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A cluster that 4.0.0 made: 7 validators in two shards, of which 5 are a quorum and 2 may lie. */
+/** An upgraded cluster: 7 validators in two shards, of which 5 are a quorum and 2 may lie. */
 class AdoptionTest {
     private final Market market = new Market(TestCluster.of(7, 5, 2, Edition.V4));
 
-    @Test
-    void theRulesChangeOnceTheLastProcessHasUpgraded() {
-        LogNet net = new LogNet(market.keys, new Peer(7, 1));
-        order(net, market.list("before"));
-        assertSettlesOn(net, Edition.V4);
-
-        net.outdated.clear();
-        assertSettlesOn(net, Edition.V5);
-        order(net, market.list("after"));
-        net.runMs(3000);
-        net.logs().forEach(log -> assertEachKeepsItsRules(log.ledger()));
+    @ParameterizedTest
+    @EnumSource(names = {"V4", "V5"})
+    void aQuorumAdoptsTheNewestRulesAndThenSaysNoMore(Edition first) {
+        LogNet net = new LogNet(TestCluster.of(7, 5, 2, first));
+        net.kill(6, 0);
+        net.kill(7, 0);
+        assertSettlesOn(net, Edition.NEWEST);
 
         net.traffic.clear();
         net.runMs(3000);
-        assertThat(net.traffic).isEmpty();
+        assertThat(net.traffic).noneMatch(AdoptionTest::isVote);
     }
 
     @Test
-    void aProcessOfTheOldReleaseIsSentNothingNew() {
-        LogNet net = new LogNet(market.keys, new Peer(7, 0));
-        assertSettlesOn(net, Edition.V4);
-        assertThat(net.traffic)
-                .filteredOn(packet -> packet.message() instanceof LogMessage.Knows)
-                .isNotEmpty()
-                .noneMatch(packet -> packet.to().validator() == 7);
+    void nothingIsListedBeforeThatButOtherOrdersGoAhead() {
+        LogNet net = new LogNet(market.keys, AdoptionTest::isVote);
+        assertThat(order(net, market.list("first"))).isEqualTo(new Outcome.Refused(Refusal.BUSY, ""));
+        assertThat(order(net, Market.enrol("alice", 1))).isEqualTo(new Outcome.Applied());
+
+        net.lose = _ -> false;
+        assertSettlesOn(net, Edition.NEWEST);
+        order(net, market.list("first"));
+        assertThat(AuctionInfo.of(net.log(1).ledger(), market.id("first")).rules())
+                .isEqualTo(Edition.NEWEST);
     }
 
     @Test
-    void liarsCannotBringThemEarly() {
-        LogNet net = new LogNet(market.keys, new Peer(7, 0));
+    void liarsAloneCannotChangeTheRules() {
+        LogNet net = new LogNet(market.keys, AdoptionTest::isVote);
         List<Vote> votes = Stream.of(1, 2)
-                .map(liar -> market.keys.vote(liar, Command.AdoptRules.statement(Edition.V5), 1))
+                .map(liar -> market.keys.vote(liar, Command.AdoptRules.statement(Edition.NEWEST), 1))
                 .toList();
-        Command forged = new Command.AdoptRules(Edition.V5, Certificate.of(votes));
-        for (int honest = 3; honest <= 6; honest++) {
+        for (int honest = 3; honest <= 7; honest++) {
             for (Vote vote : votes) {
-                Peer liar = new Peer(vote.validator(), 0);
-                net.log(honest).onMessage(liar, new LogMessage.Knows(Edition.V5, Optional.of(vote)));
+                net.log(honest)
+                        .onMessage(new Peer(vote.validator(), 0), new LogMessage.RulesVote(Edition.NEWEST, vote));
             }
         }
-        net.log(net.log(1).leader()).submit(forged);
-        assertSettlesOn(net, Edition.V4);
-    }
-
-    @Test
-    void asManyAsMayLieHoldThemOffForAWeekThoughTheOthersRestart() {
-        LogNet net = new LogNet(market.keys, new Peer(6, 0), new Peer(7, 0));
-        net.kill(7, 0);
-        assertSettlesOn(net, Edition.V4);
-        IntStream.rangeClosed(1, 5).forEach(validator -> net.kill(validator, 0));
-        net.start(1, 2, 3, 4, 5);
-        setClocksAhead(net, 6, 6);
-        assertSettlesOn(net, Edition.V4);
-        setClocksAhead(net, 4, 7);
-        assertSettlesOn(net, Edition.V4);
-        setClocksAhead(net, 6, 7);
-        assertSettlesOn(net, Edition.V5);
-    }
-
-    @Test
-    void moreThanMayLieAreAlwaysWaitedFor() {
-        LogNet net = new LogNet(TestCluster.of(6, 4, 1, Edition.V4), new Peer(5, 0), new Peer(6, 0));
-        net.runMs(3000);
-        setClocksAhead(net, 6, 365);
+        net.log(net.log(1).leader()).submit(new Command.AdoptRules(Edition.NEWEST, Certificate.of(votes)));
         assertSettlesOn(net, Edition.V4);
     }
 
     @Test
     void aNewClusterHasThemFromItsFirstListingWithValidatorsDown() {
         Market fresh = new Market(TestCluster.of(7, 5, 1));
-        LogNet net = new LogNet(fresh.keys, new Peer(6, 0), new Peer(7, 0));
+        LogNet net = new LogNet(fresh.keys);
         net.kill(6, 0);
         net.kill(7, 0);
         net.log(1).submit(fresh.order(fresh.list("first")));
         net.msUntilHeight(1);
         assertThat(AuctionInfo.of(net.log(2).ledger(), fresh.id("first")).rules())
-                .isEqualTo(Edition.V5);
+                .isEqualTo(Edition.NEWEST);
     }
 
     @Test
@@ -126,17 +100,6 @@ class AdoptionTest {
         assertThat(restored.wants(adoption())).isFalse();
         assertThat(restored.snapshot().pages())
                 .containsExactlyElementsOf(ledger.snapshot().pages());
-    }
-
-    @Test
-    void aHandoverToANewClusterWaitsOnlyForAQuorum() {
-        LogNet net = new LogNet(market.keys, new Peer(5, 0), new Peer(6, 0), new Peer(7, 0));
-        var handOver = Instruction.HandOver.to(market.next(1).cluster);
-        net.runMs(3000);
-        assertThat(order(net, handOver)).isEqualTo(new Outcome.Refused(Refusal.NOT_UPGRADED, ""));
-        net.outdated.remove(new Peer(5, 0));
-        net.runMs(3000);
-        assertThat(order(net, handOver)).isEqualTo(new Outcome.Applied());
     }
 
     @Test
@@ -170,10 +133,8 @@ class AdoptionTest {
         return replies.getFirst().outcome();
     }
 
-    private static void setClocksAhead(LogNet net, int validators, int days) {
-        for (int validator = 1; validator <= validators; validator++) {
-            net.node(validator, 0).host().skewNs = Duration.ofDays(days).toNanos();
-        }
+    private static boolean isVote(LogNet.Packet packet) {
+        return packet.message() instanceof LogMessage.RulesVote;
     }
 
     private static void assertSettlesOn(LogNet net, Edition rules) {

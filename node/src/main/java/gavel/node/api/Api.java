@@ -68,7 +68,6 @@ public final class Api implements AutoCloseable {
                 post(AUCTION + "/entries", bids::submit).openTo(ANYONE),
                 post(AUCTION + "/receipts", bids::receipts).openTo(ANYONE),
                 post(AUCTION + "/account-entries", ownEntries::ask).openTo(OWNER),
-                post(AUCTION + "/own-entries", OwnEntryRoute::refuseOldTrader).openTo(ANYONE),
                 post(AUCTION + "/fates", bids::fates).openTo(OWNER),
                 get(AUCTION + "/lots", results::lots).openTo(ANYONE),
                 get(AUCTION + "/lots/:lot", results::lot).openTo(ANYONE),

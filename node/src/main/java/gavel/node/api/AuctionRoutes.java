@@ -1,7 +1,6 @@
 package gavel.node.api;
 
 import gavel.core.host.Self;
-import gavel.protocol.Edition;
 import gavel.protocol.Names;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Replies;
@@ -13,7 +12,6 @@ import gavel.wire.Digest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** What is public before the close: this process's status, the auctions and their listings. */
@@ -50,12 +48,10 @@ final class AuctionRoutes {
 
     void auctions(Request request) {
         int from = request.position("from");
-        UnaryOperator<AuctionInfo> legible = legibleTo(request);
+        request.checkEdition();
         Runnable reply = () -> {
             refresh();
-            Replies.Auctions page = Replies.Auctions.page(all, from);
-            request.reply(
-                    new Replies.Auctions(page.auctions().stream().map(legible).toList(), page.next()));
+            request.reply(Replies.Auctions.page(all, from));
         };
         CurrentLedger.orWhileRecovering(backend, request, () -> CurrentLedger.read(backend, request, reply), reply);
     }
@@ -63,19 +59,14 @@ final class AuctionRoutes {
     void auction(Request request) {
         String auction = Request.parse("the path", () -> Names.check("auction", request.path("auction")));
         int waitMs = request.waitMs();
-        UnaryOperator<AuctionInfo> legible = legibleTo(request);
-        Runnable reply = () -> request.reply(legible.apply(find(auction)));
+        request.checkEdition();
+        Runnable reply = () -> request.reply(find(auction));
         CurrentLedger.orWhileRecovering(
                 backend,
                 request,
                 () -> CurrentLedger.readWhen(
                         backend, request, () -> find(auction).hasEnded(), waitMs, reply),
                 reply);
-    }
-
-    /** A program of 4.0.0 cannot decode an edition. It is turned away only when it asks for entries to judge. */
-    private static UnaryOperator<AuctionInfo> legibleTo(Request request) {
-        return request.knows(Edition.V5) ? info -> info : info -> info.under(Edition.V4);
     }
 
     void listing(Request request) {

@@ -71,12 +71,11 @@ final class AuditRoutes {
     }
 
     void handover(Request request) {
+        request.checkEdition();
         CurrentLedger.read(backend, request, () -> {
             Optional<HandoverProof> proof = backend.ledger()
                     .successor()
                     .map(_ -> handover(backend, backend.ledger().height()));
-            proof.flatMap(last -> last.block().body().order())
-                    .ifPresent(order -> request.requireKnows(order.instruction().edition()));
             request.reply(new Replies.Handover(proof));
         });
     }
@@ -126,7 +125,7 @@ final class AuditRoutes {
     void snapshotPage(Request request) {
         int height = request.position("height");
         int page = request.position("page");
-        request.requireKnows(backend.ledger().rulesAt(height));
+        request.checkEdition();
         read(request, () -> log().page(height, page).map(Replies.SnapshotPage::new));
     }
 
@@ -136,7 +135,7 @@ final class AuditRoutes {
         if (from < 1 || count < 1) {
             throw new Problem(Problem.Kind.MALFORMED, "from must be at least 1, and to at least from");
         }
-        request.requireKnows(backend.ledger().rulesAt(request.position("to")));
+        request.checkEdition();
         read(
                 request,
                 () -> Optional.of(log().blocks(from, count, REPLY_BYTES))

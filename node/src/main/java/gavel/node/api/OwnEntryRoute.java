@@ -7,7 +7,6 @@ import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.node.net.FairQueue;
-import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Omission;
@@ -79,16 +78,12 @@ final class OwnEntryRoute {
         self.heapSpace().whenForgotten(live::remove);
     }
 
-    /** Traders before 4.0.0 asked this, and would judge the entries by rules that no longer hold. */
-    static void refuseOldTrader(Request request) {
-        request.fail(Problem.tooOld());
-    }
-
     static Problem incomplete() {
         return new Problem(Problem.Kind.NOT_READY, "it has yet to fetch all of this auction");
     }
 
     void ask(Request request) {
+        request.requireEdition();
         Digest auction = request.auction();
         long since = request.text("since")
                 .map(text -> Request.parse("since", () -> new Revision(Long.parseLong(text)).value()))
@@ -162,7 +157,6 @@ final class OwnEntryRoute {
     private void grant(Request request, Asked asked, Account account) {
         Ledger ledger = backend.ledger();
         backend.requireHere(account.name());
-        request.requireKnows(AuctionInfo.of(ledger, asked.auction()).rules());
         AuctionKeys keys = ledger.keys(account, asked.auction());
         Optional<Ended> end = ledger.ended(asked.auction());
         if (end.isPresent()) {

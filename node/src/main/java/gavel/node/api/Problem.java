@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.node.Release;
 import gavel.node.watch.Overload;
 import gavel.protocol.Edition;
 import gavel.protocol.api.Urls;
@@ -22,7 +23,7 @@ final class Problem extends RuntimeException {
         CANCELLED(410, "The auction was cancelled"),
         TOO_LARGE(413, "The request is too large"),
         WRONG_SHARD(421, "The account lives in another shard"),
-        TOO_OLD(426, "The program must be upgraded"),
+        TOO_OLD(426, "The program or the validators must be upgraded"),
         BUG(500, "The validator failed"),
         BUSY(503, "This validator has more than it can take now"),
         NOT_READY(503, "This validator cannot answer yet");
@@ -53,10 +54,16 @@ final class Problem extends RuntimeException {
         this.detail = detail;
     }
 
-    static Problem tooOld() {
+    static Problem otherRelease(boolean isLater) {
         return new Problem(
                 Kind.TOO_OLD,
-                "this program does not know the cluster's rules: upgrade it to Gavel " + Edition.NEWEST.number());
+                "the validators run Gavel %s, and take only edition=%d: %s"
+                        .formatted(
+                                Release.VERSION,
+                                Edition.NEWEST.number(),
+                                isLater
+                                        ? "use that release until they upgrade"
+                                        : "upgrade this program to that release"));
     }
 
     static Problem busy(Overload cause, String detail) {

@@ -90,14 +90,18 @@ final class Request {
         return text(name).map(text -> number(name, text, most));
     }
 
-    boolean knows(Edition rules) {
-        return number(Urls.EDITION, Integer.MAX_VALUE).orElse(Edition.V4.number()) >= rules.number();
+    /** Turns away a program of another release, which would misread the answer. */
+    void requireEdition() {
+        int edition = number(Urls.EDITION, Integer.MAX_VALUE).orElse(0);
+        if (edition != Edition.NEWEST.number()) {
+            throw Problem.otherRelease(edition > Edition.NEWEST.number());
+        }
     }
 
-    /** Turns away a program that would misread the answer. */
-    void requireKnows(Edition rules) {
-        if (!knows(rules)) {
-            throw Problem.tooOld();
+    /** The same, but a reader of JSON need name none, since it passes over the fields that it does not know. */
+    void checkEdition() {
+        if (wantsWire() || text(Urls.EDITION).isPresent()) {
+            requireEdition();
         }
     }
 

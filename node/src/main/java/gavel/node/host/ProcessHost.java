@@ -8,8 +8,6 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.field.Fields;
 import gavel.node.net.Network;
-import gavel.node.net.Protocols;
-import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -87,13 +85,6 @@ public final class ProcessHost implements Host {
     @Override
     public void afterAbout(Duration delay, Runnable action) {
         core.afterAbout(delay, action);
-    }
-
-    @Override
-    public boolean knows(Peer peer, Edition rules) {
-        return network.protocol(peer)
-                .filter(version -> Protocols.edition(version).has(rules))
-                .isPresent();
     }
 
     @Override

@@ -21,16 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a connection: the TLS handshake, which says which validator the other end is, and then a hello each way,
- * which says which of its processes, and what {@link Protocols} it speaks. If they agree, a {@link Connection} takes over.
+ * which says which of its processes, and what protocol it speaks. If they agree, a {@link Connection} takes over.
  */
 public final class Greeting extends ByteToMessageDecoder {
     /** Long, because a whole cluster may be starting on one small machine. */
     static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-    /** No later release may change this. Releases before 4.0.0 speak one version, and their hello lacks the last field. */
-    public record Hello(int newest, Digest purpose, int shard, boolean bulk, int oldest) {
+    /** Every release puts its protocol first. Some read on to {@code oldest} before they say why they refuse it. */
+    public record Hello(int protocol, Digest purpose, int shard, boolean bulk, int oldest) {
         static final int SIZE = 4 + Digest.SIZE + 4 + 1 + 4;
-        static final int WHOLE_FROM_VERSION = 5;
     }
 
     private final Site site;
@@ -64,12 +63,8 @@ public final class Greeting extends ByteToMessageDecoder {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-            Hello hello = new Hello(
-                    site.protocols().newest(),
-                    site.purpose(),
-                    site.self().shard(),
-                    isBulkAttempt(),
-                    site.protocols().oldest());
+            Hello hello =
+                    new Hello(site.protocol(), site.purpose(), site.self().shard(), isBulkAttempt(), site.protocol());
             var _ = context.writeAndFlush(Unpooled.wrappedBuffer(Wire.encode(hello)));
         }
         super.userEventTriggered(context, event);
@@ -82,7 +77,6 @@ public final class Greeting extends ByteToMessageDecoder {
         } else if (!ended && hasHello(in)) {
             Hello hello = Wire.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(Hello.SIZE)));
             Peer peer = new Peer(validator(context), hello.shard());
-            int protocol = agreeWith(new Protocols(hello.oldest(), hello.newest()));
             check(hello, peer);
             ended = true;
             Link link = attempt != null ? attempt.link() : sockets.link(peer, hello.bulk());
@@ -93,7 +87,7 @@ public final class Greeting extends ByteToMessageDecoder {
                 Connection connection =
                         new Connection(context.channel(), link, Duration.ofNanos(System.nanoTime() - beganNs));
                 context.pipeline().addLast(connection);
-                link.connected(connection, protocol);
+                link.connected(connection);
                 // This passes on whatever came after the hello.
                 context.pipeline().remove(this);
             });
@@ -136,19 +130,13 @@ public final class Greeting extends ByteToMessageDecoder {
         if (in.readableBytes() < Integer.BYTES) {
             return false;
         }
-        int newest = in.getInt(in.readerIndex());
-        if (newest < Hello.WHOLE_FROM_VERSION) {
-            throw refusal(new Protocols(newest, newest));
+        int offered = in.getInt(in.readerIndex());
+        if (offered != site.protocol()) {
+            throw new ProtocolException("it speaks protocol %d, and this release speaks protocol %d: upgrade %s"
+                    .formatted(
+                            offered, site.protocol(), offered < site.protocol() ? "that validator" : "this validator"));
         }
         return in.readableBytes() >= Hello.SIZE;
-    }
-
-    private int agreeWith(Protocols offered) throws ProtocolException {
-        return site.protocols().agreeWith(offered).orElseThrow(() -> refusal(offered));
-    }
-
-    private ProtocolException refusal(Protocols offered) {
-        return new ProtocolException("it speaks %s, and this release speaks %s".formatted(offered, site.protocols()));
     }
 
     private void check(Hello hello, Peer peer) throws ProtocolException {

@@ -68,7 +68,6 @@ final class Link {
     private final List<Connection> connections = new ArrayList<>();
 
     private volatile @Nullable String problem;
-    private volatile Optional<Integer> protocol = Optional.empty();
     private long expectedNumber;
     private int checksUnconfirmed;
     private long checksSinceFrame;
@@ -175,8 +174,7 @@ final class Link {
         }
     }
 
-    void connected(Connection connection, int agreedProtocol) {
-        protocol = Optional.of(agreedProtocol);
+    void connected(Connection connection) {
         connections.add(connection);
         if (connections.size() > 2) {
             connections.getFirst().close("a newer connection has replaced it");
@@ -250,10 +248,6 @@ final class Link {
 
     Optional<String> problem() {
         return Optional.ofNullable(problem);
-    }
-
-    Optional<Integer> protocol() {
-        return protocol;
     }
 
     long queuedBytes() {

@@ -149,15 +149,8 @@ public final class Network<M> implements AutoCloseable {
         return Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::problem);
     }
 
-    public Protocols protocols() {
-        return site.protocols();
-    }
-
-    /** The version that was last agreed with a peer, if it has ever been connected. With itself a process speaks its newest. */
-    public Optional<Integer> protocol(Peer peer) {
-        return peer.equals(site.self())
-                ? Optional.of(protocols().newest())
-                : Optional.ofNullable(links.get(new Route(peer, false))).flatMap(Link::protocol);
+    public int protocol() {
+        return site.protocol();
     }
 
     public long queuedBytes() {

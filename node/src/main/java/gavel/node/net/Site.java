@@ -1,6 +1,7 @@
 package gavel.node.net;
 
 import gavel.core.host.Peer;
+import gavel.node.Release;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
 import io.netty.util.NetUtil;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * @param purpose the cluster or ceremony that both ends of a connection must be in
  * @param listen the local address to listen on, if not the default
  * @param logs where what happens here is told
- * @param protocols the versions that it offers its peers
+ * @param protocol the version that it speaks with its peers
  * @param watcher sees every connection, of peers and of clients
  */
 public record Site(
@@ -26,11 +27,11 @@ public record Site(
         Digest purpose,
         Optional<String> listen,
         ILoggerFactory logs,
-        Protocols protocols,
+        int protocol,
         SocketWatcher watcher) {
     public Site(
             Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen, ILoggerFactory logs) {
-        this(roster, self, tls, purpose, listen, logs, Protocols.OF_THIS_BUILD, SocketWatcher.NONE);
+        this(roster, self, tls, purpose, listen, logs, Release.PROTOCOL, SocketWatcher.NONE);
     }
 
     public Site(Roster roster, Peer self, TlsIdentity tls, Digest purpose, Optional<String> listen) {
@@ -38,10 +39,10 @@ public record Site(
     }
 
     public Site watchedBy(SocketWatcher other) {
-        return new Site(roster, self, tls, purpose, listen, logs, protocols, other);
+        return new Site(roster, self, tls, purpose, listen, logs, protocol, other);
     }
 
-    public Site speaking(Protocols other) {
+    public Site speaking(int other) {
         return new Site(roster, self, tls, purpose, listen, logs, other, watcher);
     }
 

@@ -7,7 +7,6 @@ import gavel.node.Jvm;
 import gavel.node.NodeConfig;
 import gavel.node.Release;
 import gavel.node.keys.KeyFolder;
-import gavel.node.net.Protocols;
 import gavel.node.store.DiskStore;
 import gavel.node.watch.Finding.Level;
 import gavel.protocol.Cluster;
@@ -75,7 +74,7 @@ public final class Doctor {
                 .forEach(process -> doctor.checkHeap(process.health().capacity()));
         answered(List.of(own)).forEach(process -> doctor.checkWarmth(process.health()));
         Jvm.whyNoVectors().ifPresent(cause -> doctor.find("java", Level.FAIL, "%s", cause));
-        doctor.checkPeers(own, others, healths(all));
+        doctor.checkPeers(own, others);
         doctor.checkUplinks(all);
         doctor.checkClock(others);
         doctor.checkVersions(all);
@@ -259,9 +258,9 @@ public final class Doctor {
         return hosts == 1 && health.capacity().entries() < ShardLimits.entriesIn(Warmth.LEAST_HEAP_BYTES);
     }
 
-    private void checkPeers(Probe own, List<Probe> others, List<Health> shard) {
+    private void checkPeers(Probe own, List<Probe> others) {
         List<Health> ready = healths(others).stream()
-                .filter(health -> health.ready() && !health.isLeftBehindBy(shard))
+                .filter(health -> health.ready() && health.speaksOurProtocol())
                 .toList();
         int voting = ready.size();
         List<Probe> silent =
@@ -296,10 +295,7 @@ public final class Doctor {
             // Another protocol is no firewall's fault, and has its own finding.
             String cutOff = names(
                     others,
-                    peer -> peer.health()
-                                    .protocols()
-                                    .agreeWith(health.protocols())
-                                    .isPresent()
+                    peer -> peer.health().protocol() == health.protocol()
                             && (!hears(health, peer.validator()) || !hears(peer.health(), self.validator())));
             if (!cutOff.isEmpty()) {
                 find(
@@ -354,27 +350,15 @@ public final class Doctor {
     }
 
     private void checkVersions(List<Probe> all) {
-        String foreign = names(
-                all,
-                peer -> peer.health()
-                        .protocols()
-                        .agreeWith(Protocols.OF_THIS_BUILD)
-                        .isEmpty());
+        String foreign = names(all, peer -> !peer.health().speaksOurProtocol());
         String different = names(all, peer -> !peer.health().release().equals(Release.VERSION));
-        String behind = names(all, peer -> peer.health().isLeftBehindBy(healths(all)));
         if (!foreign.isEmpty()) {
             find(
                     "versions",
                     Level.FAIL,
-                    "this release speaks %s, and has no version in common with %s",
-                    Protocols.OF_THIS_BUILD,
+                    "another protocol than that of release %s is spoken by %s; install the same release on all validators",
+                    Release.VERSION,
                     foreign);
-        } else if (!behind.isEmpty()) {
-            find(
-                    "versions",
-                    Level.FAIL,
-                    "the rules have changed, and these count as down until they upgrade: %s",
-                    behind);
         } else if (!different.isEmpty()) {
             find("versions", Level.WARN, "a release other than %s is run by %s", Release.VERSION, different);
         } else {

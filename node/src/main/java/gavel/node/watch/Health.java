@@ -5,9 +5,7 @@ import gavel.core.host.Liveness;
 import gavel.core.host.Self;
 import gavel.node.Release;
 import gavel.node.net.Network;
-import gavel.node.net.Protocols;
 import gavel.node.store.DiskStore;
-import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;
 import java.time.Duration;
@@ -18,8 +16,7 @@ import java.util.stream.IntStream;
 /**
  * What one process says of itself. It is public, so it says nothing of bids or accounts.
  *
- * @param protocol the newest version that it speaks with its peers
- * @param oldestProtocol absent in a release before 4.0.0, which speaks only one
+ * @param protocol the version that it speaks with its peers
  * @param active whether it has finished recovery
  * @param refilling whether it has yet to fetch all that it may once have held, as after every start
  * @param sealedEarly an auction that it has sealed before the close, and can therefore take no bid for
@@ -27,14 +24,12 @@ import java.util.stream.IntStream;
  * @param diskStalled whether a write has waited for too long
  * @param unreachedShards those that its shard's cut and tally go to, and in which it does not reach its validator's process
  * @param logConfirmed whether it has lately confirmed that its log is up to date. It is absent in a release before 5.0.0
- * @param edition that of its ledger's rules, unless they are those of 4.0.0
- * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early or lack the rules
+ * @param voting how many processes of its shard it hears voting, itself included, less those that have sealed early
  * @param clockAheadMs how far its clock is ahead of the median of those that it hears
  */
 public record Health(
         String release,
         int protocol,
-        Optional<Integer> oldestProtocol,
         Digest cluster,
         int validator,
         int shard,
@@ -45,7 +40,6 @@ public record Health(
         boolean diskStalled,
         List<Integer> unreachedShards,
         Optional<Boolean> logConfirmed,
-        Optional<Edition> edition,
         Warmth warmth,
         Capacity capacity,
         int voting,
@@ -65,17 +59,13 @@ public record Health(
     static final String STALLED = "has waited over %d s for its disk, and counts as down until the disk answers"
             .formatted(DiskStore.STALLED.toSeconds());
 
-    /** Another process of the shard, with the version last agreed, and the reason if there is no connection to it. */
-    public record Neighbour(
-            int validator, boolean alive, boolean voting, Optional<Integer> protocol, Optional<String> problem) {}
+    /** Another process of the shard, with the reason if there is no connection to it. */
+    public record Neighbour(int validator, boolean alive, boolean voting, Optional<String> problem) {}
 
     /** Runs on the core thread. */
     static Health of(Validator validator, Network<?> network, Uplinks uplinks, LogCheck log, Warmth warmth) {
         Self self = validator.self();
         Liveness liveness = self.liveness();
-        // Another thread agrees them, and none may be newer than the one by which the votes were counted.
-        List<Optional<Integer>> protocols =
-                self.shardPeers().stream().map(network::protocol).toList();
         List<Integer> voting = validator.voting();
         List<Neighbour> peers = IntStream.rangeClosed(1, self.cluster().size())
                 .filter(other -> other != self.validator())
@@ -83,13 +73,11 @@ public record Health(
                         other,
                         liveness.alive(other),
                         voting.contains(other),
-                        protocols.get(other - 1),
                         network.problem(self.shardPeers().get(other - 1))))
                 .toList();
         return new Health(
                 Release.VERSION,
-                network.protocols().newest(),
-                Optional.of(network.protocols().oldest()),
+                network.protocol(),
                 self.cluster().id(),
                 self.validator(),
                 self.shard(),
@@ -100,7 +88,6 @@ public record Health(
                 self.store().isStalled(),
                 uplinks.unreachedShards(),
                 Optional.of(log.isConfirmed()),
-                validator.log().ledger().rules().field(),
                 warmth,
                 Capacity.ofThisProcess(),
                 voting.size(),
@@ -121,9 +108,9 @@ public record Health(
                 && !lacksLog();
     }
 
-    /** Whether the log has gone on under rules that its release lacks. It cannot know that itself, and may say that it is ready. */
-    public boolean isLeftBehindBy(List<Health> others) {
-        return others.stream().anyMatch(other -> !Protocols.edition(protocol).has(Edition.of(other.edition)));
+    /** Whether a process of this release could work with it. */
+    public boolean speaksOurProtocol() {
+        return protocol == Release.PROTOCOL;
     }
 
     boolean lacksLog() {
@@ -159,10 +146,6 @@ public record Health(
                 .flatMap(health -> health.unreachedShards.stream())
                 .filter(above -> shard.stream().allMatch(health -> health.unreachedShards.contains(above)))
                 .findFirst();
-    }
-
-    Protocols protocols() {
-        return new Protocols(oldestProtocol.orElse(protocol), protocol);
     }
 
     public boolean skewed() {

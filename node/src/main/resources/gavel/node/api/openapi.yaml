@@ -206,15 +206,6 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.OwnEntries"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/auctions/{auction}/own-entries:
-    post:
-      operationId: oldOwnEntries
-      deprecated: true
-      summary: What traders asked before 4.0.0. It always gets 426, which says to upgrade
-      parameters:
-        - $ref: "#/components/parameters/auction"
-      responses:
-        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/fates:
     post:
       operationId: fates
@@ -769,7 +760,7 @@ components:
     after: {name: after, in: query, description: An ended auction whose end the answer must include., schema: {$ref: "#/components/schemas/Digest"}}
     counted: {name: counted, in: query, description: "With 1, the answer waits until `held` has every entry that has a receipt.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     recovering: {name: recovering, in: query, description: "With 1, a process that has not finished recovery answers from its stored log, with `gavel-without-quorum`.", schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
-    edition: {name: edition, in: query, description: "The newest rules that the client knows. With 4, an auction has no `edition`, and a read that needs later rules gets 426.", schema: {type: integer, minimum: 4, default: 4}}
+    edition: {name: edition, in: query, description: "The newest rules that the client knows, such as 6 for `v6`. Any but the validator's own gets 426. It may be left out for a reply in JSON, except one with an account's entries.", schema: {type: integer}}
     waitMs: {name: waitMs, in: query, description: How long to wait for it., schema: {type: integer, minimum: 0, maximum: 10000, default: 0}}
   responses:
     NotYet:
@@ -1759,7 +1750,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, not_upgraded]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots]
     Replies.Acceptance:
       type: object
       required: [accepted]

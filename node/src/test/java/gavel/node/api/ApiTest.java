@@ -334,7 +334,6 @@ class ApiTest {
                 arguments(entries, null, 405, "methods"),
                 arguments(Urls.auction("day") + "/entries", new byte[1], 400, "auction id"),
                 arguments(Urls.fates(auction), new byte[33], 400, "not whole slots"),
-                arguments(Urls.auction(auction) + "/own-entries", new byte[1], 426, "upgrade it"),
                 arguments(Urls.ORDERS, new byte[9], 400, "the order"),
                 arguments(Urls.lot(auction, 2), null, 404, "numbered 0 to 1"),
                 arguments(Urls.lot(auction, 2) + "?lot=0", null, 404, "numbered 0 to 1"),

@@ -11,6 +11,7 @@ import gavel.client.Futures;
 import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
+import gavel.node.Release;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -33,6 +34,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -230,19 +232,34 @@ class OwnEntriesTest extends OnFourNodes {
     }
 
     @Test
-    void aProgramThatLacksTheAuctionsRulesSeesItListedButIsToldToUpgradeForItsEntries() throws Exception {
+    void aProgramOfAnotherReleaseIsToldWhatToDo() throws Exception {
         Digest auction = list("new-rules", Duration.ofHours(1)).sealer().auction();
-        AuctionInfo info = client.reader().auctionAt(1, 0, "new-rules").join();
-        assertThat(info.rules()).isEqualTo(Edition.V5);
+        int ours = Edition.NEWEST.number();
+        Map<String, String> remedies = Map.of(
+                "",
+                "upgrade this program",
+                "?edition=" + (ours - 1),
+                "upgrade this program",
+                "?edition=" + (ours + 1),
+                "until they upgrade");
         try (HttpClient http = http()) {
-            HttpRequest old = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.auction(auction)))
-                    .header("Accept", Urls.WIRE_TYPE)
+            for (var remedy : remedies.entrySet()) {
+                HttpRequest lookUp = HttpRequest.newBuilder(
+                                PlainHttp.address(cluster, 1, Urls.auction(auction) + remedy.getKey()))
+                        .header("Accept", Urls.WIRE_TYPE)
+                        .build();
+                assertThat(List.of(
+                                http.send(lookUp, HttpResponse.BodyHandlers.ofString()),
+                                post(http, Urls.ownEntries(auction) + remedy.getKey(), question(auction, 1))))
+                        .allSatisfy(refusal -> {
+                            assertThat(refusal.statusCode()).isEqualTo(426);
+                            assertThat(refusal.body()).contains("Gavel " + Release.VERSION, remedy.getValue());
+                        });
+            }
+            HttpRequest plain = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.auction(auction)))
                     .build();
-            assertThat(http.send(old, HttpResponse.BodyHandlers.ofByteArray()).body())
-                    .isEqualTo(Wire.encode(info.under(Edition.V4)));
-            HttpResponse<String> refusal = post(http, Urls.ownEntries(auction), question(auction, 1));
-            assertThat(refusal.statusCode()).isEqualTo(426);
-            assertThat(refusal.body()).contains("upgrade it to Gavel 5");
+            assertThat(http.send(plain, HttpResponse.BodyHandlers.ofString()).body())
+                    .contains("\"edition\":\"v" + ours + "\"");
         }
     }
 

@@ -154,10 +154,11 @@ class NetworkTest {
     @Test
     void namesTheProtocolOfAnEarlierRelease() throws Exception {
         Network<Note> present = start(roster.site(ONE), Runnable::run);
-        start(roster.site(TWO).speaking(new Protocols(4, 4)), Runnable::run);
+        start(roster.site(TWO).speaking(6), Runnable::run);
         await(
                 "refusal",
-                () -> send(present, TWO, note(1, 1)) && problem(present, TWO).startsWith("it speaks protocol 4,"));
+                () -> send(present, TWO, note(1, 1))
+                        && problem(present, TWO).matches("it speaks protocol 6, .*: upgrade that validator"));
         assertThat(heard).isEmpty();
     }
 

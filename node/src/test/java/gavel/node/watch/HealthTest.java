@@ -25,7 +25,6 @@ class HealthTest {
         Health health = new Health(
                 "1",
                 1,
-                Optional.empty(),
                 Digest.ZERO,
                 1,
                 0,
@@ -36,7 +35,6 @@ class HealthTest {
                 state.equals("waiting for its disk"),
                 List.of(),
                 Optional.of(!state.equals("cut off from the log")),
-                Optional.empty(),
                 Warmth.WARM,
                 Capacity.ofThisProcess(),
                 voting,

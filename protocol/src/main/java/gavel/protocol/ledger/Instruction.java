@@ -4,7 +4,6 @@ import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
@@ -69,15 +68,6 @@ public sealed interface Instruction extends Order.Content {
     /** Whether it keeps its meaning in the blocks that have it, but may enter no new one. */
     default boolean isRetired() {
         return this instanceof ListAuctionV1 || this instanceof SuspendV1 || this instanceof RecallV1;
-    }
-
-    /** What a validator or a client must know to read it. Only another cluster's roster can be ahead of the ledger. */
-    default Edition edition() {
-        return switch (this) {
-            case HandOver next -> next.roster().rules();
-            case Inherit page -> page.roster().rules();
-            default -> Edition.V4;
-        };
     }
 
     /**
@@ -250,7 +240,7 @@ public sealed interface Instruction extends Order.Content {
     /**
      * Ends an auction without a result.
      *
-     * @param newCloseNs for a postponement, until when validators keep the lots' room. It takes {@link Edition#V5} to read
+     * @param newCloseNs for a postponement, until when validators keep the lots' room
      * @param reason public text, which whoever shows it must escape
      */
     @Tag(7)

@@ -40,9 +40,7 @@ public enum Refusal {
     PAST_CLOSE(
             "lots can be withdrawn only before the close, and only from an auction that was listed by 4.0.0 or later"),
     TOO_MANY_DIVISIBLE_LOTS(
-            "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions"),
-    NOT_UPGRADED(
-            "the other cluster has rules that too few of this one's validators know; give the order again once they have upgraded");
+            "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions");
 
     private final String explanation;
 

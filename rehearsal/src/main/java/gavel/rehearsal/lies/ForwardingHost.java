@@ -2,7 +2,6 @@ package gavel.rehearsal.lies;
 
 import gavel.core.host.Host;
 import gavel.core.host.Meter;
-import gavel.core.host.Peer;
 import gavel.core.host.Store;
 import gavel.core.host.Threshold;
 import gavel.protocol.Edition;
@@ -41,8 +40,8 @@ public abstract class ForwardingHost implements Host {
     }
 
     @Override
-    public boolean knows(Peer peer, Edition rules) {
-        return host.knows(peer, rules);
+    public Edition newestRules() {
+        return host.newestRules();
     }
 
     @Override

@@ -140,7 +140,7 @@ final class Nemesis implements Network.Tap {
 
     /** Faults among the votes for new rules, which begin at about this time. */
     void troubleTheAdoption(long atNs) {
-        Step word = new Step(LogMessage.Knows.class, Optional.empty());
+        Step word = new Step(LogMessage.RulesVote.class, Optional.empty());
         for (int left = dice.between(0, 2); left > 0; left--) {
             Ambush ambush = new Ambush(Optional.of(word), dice.between(1, 2 * size.validators()));
             agenda.at(atNs, () -> ambushes.add(ambush));

@@ -156,7 +156,7 @@ public final class Simulation {
     /** Lists auctions before the upgrade, and more at about the block that adopts the new rules. Returns the last close. */
     private long liveThroughUpgrade() {
         Upgrade upgrade = new Upgrade(fleet, exchange, agenda, dice.fork());
-        long upgradedNs = upgrade.roll();
+        long upgradedNs = upgrade.plan();
         long olderCloseNs = planAuctions(Math.max(BIDDING_NS, upgradedNs - agenda.nowNs() + dice.nextLong(8 * SECOND)));
         upgrade.moveMoney(market.traders(), olderCloseNs);
         nemesis.troubleTheAdoption(upgradedNs);
@@ -174,15 +174,11 @@ public final class Simulation {
         return witness.rules() == Edition.NEWEST;
     }
 
-    /** With every process back, only a liar may hold up the new rules. */
+    /** With every honest process back, no liar can hold up the new rules. */
     private void requireAllToFollow() {
         List<Machine> honest = fleet.all().stream().filter(witness::isHonest).toList();
         nemesis.heal(honest);
-        require(
-                agenda.nowNs(),
-                () -> hasAdopted() || !plot.lies().isEmpty()
-                        ? shortfall(honest)
-                        : Optional.of("the old rules still hold"));
+        require(agenda.nowNs(), () -> hasAdopted() ? shortfall(honest) : Optional.of("the old rules still hold"));
     }
 
     /** Early faults may well keep this from finishing. The day then goes on with whatever the log has. */

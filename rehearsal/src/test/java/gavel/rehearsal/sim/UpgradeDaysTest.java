@@ -2,6 +2,7 @@ package gavel.rehearsal.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Edition;
 import gavel.rehearsal.sim.world.Agenda.Detail;
 import java.util.Queue;
 import java.util.StringJoiner;
@@ -14,8 +15,8 @@ class UpgradeDaysTest {
     private static final int DAYS = 12;
 
     /** An auction is listed under the new rules while an older one is open, and both kinds reach their close entries. */
-    private static final Pattern OVERLAP =
-            Pattern.compile("rules V5.*ListAuction -> Listed(?=.* under V4)(?=.* under V5)");
+    private static final Pattern OVERLAP = Pattern.compile(
+            "rules %1$s.*ListAuction -> Listed(?=.* under (?!%1$s))(?=.* under %1$s)".formatted(Edition.NEWEST));
 
     private final Queue<String> stories = new ConcurrentLinkedQueue<>();
 

@@ -28,8 +28,6 @@ public enum Invariant {
     ANSWERS_VERIFY,
     /** No two blocks are ever committed at one height. */
     ONE_LOG,
-    /** No honest process is sent word of rules that it does not know, and within a day the log adopts none such. */
-    RULES_WAIT_FOR_UPGRADES,
     /** Every ledger changes its rules at the block that adopts them, and an auction keeps those of its listing. */
     RULES_FOLLOW_THE_LOG,
     /** No honest validator sends an amount, or anything that helps to open one, before the close entry. */

@@ -1,18 +1,13 @@
 package gavel.rehearsal.sim.check;
 
 import static gavel.rehearsal.sim.check.Invariant.RULES_FOLLOW_THE_LOG;
-import static gavel.rehearsal.sim.check.Invariant.RULES_WAIT_FOR_UPGRADES;
 
-import gavel.core.host.Peer;
-import gavel.core.message.LogMessage;
-import gavel.core.message.Message;
 import gavel.protocol.Edition;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Ledger;
 import gavel.rehearsal.sim.world.Machine;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,7 +17,6 @@ import java.util.TreeMap;
 final class RulesWatch {
     private final NavigableMap<Long, Edition> fromHeight = new TreeMap<>();
     private final Map<Digest, Edition> byAuction = new LinkedHashMap<>();
-    private final Map<Peer, Machine> honest = new LinkedHashMap<>();
 
     RulesWatch(Edition first) {
         fromHeight.put(0L, first);
@@ -42,28 +36,11 @@ final class RulesWatch {
 
     void adopt(long height, Edition next) {
         RULES_FOLLOW_THE_LOG.require(!now().has(next), () -> "block " + height + " adopts " + next + " again");
-        for (Machine machine : honest.values()) {
-            RULES_WAIT_FOR_UPGRADES.require(
-                    machine.release().has(next), () -> "block " + height + " leaves " + machine + " behind");
-        }
         fromHeight.put(height, next);
-    }
-
-    /** Takes what an honest process sends. */
-    void sent(Machine from, List<Peer> to, Message message) {
-        if (message instanceof LogMessage.Knows word) {
-            for (Peer peer : to) {
-                Machine reader = honest.get(peer);
-                RULES_WAIT_FOR_UPGRADES.require(
-                        reader == null || reader.release().has(word.edition()),
-                        () -> from + " sent " + reader + " a message that its release cannot read");
-            }
-        }
     }
 
     /** Takes an honest process's ledger. */
     void inspect(Machine machine, Ledger ledger) {
-        honest.put(machine.peer(), machine);
         RULES_FOLLOW_THE_LOG.require(
                 ledger.rules() == fromHeight.floorEntry(ledger.height()).getValue(),
                 () -> machine + " has " + ledger.rules() + " at height " + ledger.height());

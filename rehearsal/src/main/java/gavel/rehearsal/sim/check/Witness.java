@@ -87,7 +87,6 @@ public final class Witness implements Network.Tap {
             // The sender may have committed a cut, or the close entry, in this very event.
             from.validator().ifPresent(validator -> log.inspect(from, validator));
             from.validator().ifPresent(validator -> requireSmall(from, validator.self(), message));
-            rules.sent(from, to, message);
             eavesdropper.sent(from, message, bytes);
             if (message instanceof OpeningMessage.Propose propose) {
                 openers.sent(from, propose);

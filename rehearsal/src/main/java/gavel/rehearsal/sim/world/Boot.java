@@ -163,8 +163,8 @@ final class Boot implements Host, Store {
     }
 
     @Override
-    public boolean knows(Peer peer, Edition rules) {
-        return machine.network.knows(peer, rules);
+    public Edition newestRules() {
+        return machine.release();
     }
 
     @Override

@@ -2,7 +2,6 @@ package gavel.rehearsal.sim.world;
 
 import gavel.core.host.Peer;
 import gavel.core.message.Message;
-import gavel.protocol.Edition;
 import gavel.rehearsal.sim.world.Agenda.Detail;
 import gavel.wire.Wire;
 import java.util.ArrayList;
@@ -87,11 +86,6 @@ public final class Network {
     /** Twins attach under one address, and both get what is sent there. */
     void attach(Machine machine) {
         machines.computeIfAbsent(machine.peer(), _ -> new ArrayList<>()).add(machine);
-    }
-
-    boolean knows(Peer peer, Edition rules) {
-        return machines.getOrDefault(peer, List.of()).stream()
-                .allMatch(machine -> machine.release().has(rules));
     }
 
     void send(Machine from, List<Peer> to, Message sent) {
