@@ -16,7 +16,7 @@ public interface Fields {
         Warmer.INSTANCE.start();
     }
 
-    /** About how many times as long arithmetic takes on this machine as with 512-bit vectors, once it is warm. */
+    /** About how many times as long arithmetic takes here and now as with 512-bit vectors. */
     static int slowness() {
         return Warmer.INSTANCE.slowness();
     }

@@ -46,9 +46,8 @@ final class Warmer {
     private final AtomicBoolean started = new AtomicBoolean();
     private final AtomicLong coldOperations = new AtomicLong();
     private volatile boolean warm;
-    private volatile int slowness = 1;
 
-    private Warmer(Supplier<List<Runnable>> source) {
+    Warmer(Supplier<List<Runnable>> source) {
         this.source = source;
     }
 
@@ -72,16 +71,14 @@ final class Warmer {
         return warm;
     }
 
-    /** It is 1 until the thread has looked at the machine. */
+    /** Compiled code can go on allocating for good, so only {@code warm} tells which arithmetic is in use. */
     int slowness() {
-        return slowness;
+        return !warm ? 7 : WideField.MACHINE_WIDTH >= WideField.WIDTH ? 1 : 2;
     }
 
     private void run() {
-        boolean suits = machineSuits();
-        slowness = !suits ? 7 : vectorField(1) instanceof WideField ? 1 : 2;
         try {
-            if (suits && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
+            if (machineSuits() && ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
                 keepWarm(threads);
             }
         } catch (InterruptedException e) {

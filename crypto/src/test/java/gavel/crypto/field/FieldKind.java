@@ -17,6 +17,9 @@ public enum FieldKind {
     private static final Fields ON_LONGS = _ -> LongField.INSTANCE;
     private static final Fields ON_VECTORS = Warmer::vectorField;
 
+    /** After one wait in vain, later tests fail at once. */
+    private static volatile boolean gaveUp;
+
     public Fields fields() {
         if (this == LONGS) {
             return ON_LONGS;
@@ -32,8 +35,9 @@ public enum FieldKind {
         assumeTrue(Warmer.machineSuits(), "this machine does not use the vector field");
         Fields.warmUp();
         long endNs = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-        while (!Fields.vectorsAreWarm() && System.nanoTime() < endNs) {
+        while (!Fields.vectorsAreWarm() && !gaveUp) {
             LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            gaveUp = System.nanoTime() - endNs > 0;
         }
         assertThat(Fields.vectorsAreWarm()).as("the vector code became warm").isTrue();
     }
