@@ -2,6 +2,7 @@ package gavel.node.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -104,7 +105,7 @@ class PrefixTest {
     }
 
     @Test
-    void tablesThatAManifestLostLeaveNoHoleWhenTheLogHasMovedOn() throws IOException {
+    void tablesThatAManifestLostLeaveNoHoleWhenTheLogHasMovedOn(@TempDir Path spares) throws IOException {
         logBytes = 16 * BLOCK;
         fill(3);
         open().close();
@@ -113,8 +114,11 @@ class PrefixTest {
         try (Database database = open()) {
             manifest = manifest();
             length = Files.size(manifest);
+            copyTables(folder, spares);
             write(database, 3, 15, true);
         }
+        // A compaction may have finished meanwhile, and deleted tables that the shorter manifest names.
+        copyTables(spares, folder);
         try (var cut = new RandomAccessFile(manifest.toFile(), "rw")) {
             cut.setLength(length);
         }
@@ -153,6 +157,14 @@ class PrefixTest {
         try (Database database = open()) {
             assertThat(prefix(database)).isEqualTo(rows);
             assertThat(database.lostWrites()).isEqualTo(lostWrites);
+        }
+    }
+
+    private static void copyTables(Path from, Path to) throws IOException {
+        try (var tables = Files.newDirectoryStream(from, "*.{sst,blob}")) {
+            for (Path table : tables) {
+                Files.copy(table, to.resolve(table.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+            }
         }
     }
 
