@@ -33,21 +33,28 @@ run_test() {
   install_built "$wanted"
   (cd "$root/web" && npm ci --ignore-scripts --silent)
   # The longest come first. The replay needs the environment that Python's check makes.
-  side_by_side cli rehearsal web "python replay" "node package client" simulator "core protocol wire crypto narrow_vectors" "format lint web_lint"
+  side_by_side cli rehearsal web "python replay" "node package client" simulator "crypto narrow_vectors core protocol wire" "format lint web_lint"
   report
 }
 
 part() {
+  # Busy cores would make a real cluster miss a close. So what reads no clock has only spare time,
+  # and the rehearsals, which judge how soon bids are taken, come before all else.
+  case $name in
+    rehearsal) ;;
+    simulator | core | protocol | wire | format | lint | web_lint) give_way 19 ;;
+    *) give_way 4 ;;
+  esac
   case $name in
     format) maven spotless:check ;;
-    lint) rm -rf "$root"/*/target/lint && in_spare_time maven -T2 -fae -Plint -Dspotless.check.skip -Dbuild.folder=target/lint test-compile ;;
+    lint) rm -rf "$root"/*/target/lint && maven -T2 -fae -Plint -Dspotless.check.skip -Dbuild.folder=target/lint test-compile ;;
     web_lint) npm --prefix "$root/web" run lint ;;
     web) npm --prefix "$root/web" test ;;
     python) "$root/python/check" ;;
     replay) "$root/cli/src/test/oracle" replay 9 ;;
     package) tests_of cli failsafe:integration-test failsafe:verify ;;
     narrow_vectors) tests_of crypto surefire:test@256-bit-vectors ;;
-    simulator) in_spare_time tests_of rehearsal surefire:test@all-cores ;;
+    simulator) tests_of rehearsal surefire:test@all-cores ;;
     *) tests_of "$name" surefire:test@default-test ;;
   esac
 }
@@ -59,10 +66,9 @@ tests_of() {
     grep -q "Tests run: [1-9]" "$logs/$name.log"
 }
 
-# For what keeps cores busy and reads no clock. It would otherwise make a real cluster miss a close.
-in_spare_time() {
-  renice -n 19 -p "$(exec sh -c 'echo $PPID')" >/dev/null
-  "$@"
+# Lowers this subshell's priority. The bash of macOS has no BASHPID.
+give_way() {
+  renice -n "$1" -p "$(exec sh -c 'echo $PPID')" >/dev/null
 }
 
 start() {

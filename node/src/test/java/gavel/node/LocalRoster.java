@@ -29,6 +29,9 @@ public record LocalRoster(Path folder, Roster roster) {
     /** Below the ports that the kernel hands to outgoing connections. */
     private static final int LOWEST_PORT = 5_000;
 
+    /** Those of rehearsals, and of the other modules' tests, begin here. */
+    private static final int LAST_PORT = 10_000;
+
     /** A JVM owns a block for as long as it listens on its first port, so test classes can run side by side. */
     private static final int BLOCK = 100;
 
@@ -87,6 +90,9 @@ public record LocalRoster(Path folder, Roster roster) {
     public static synchronized int freePort() {
         while (true) {
             int port = nextPort++;
+            if (port >= LAST_PORT) {
+                throw new IllegalStateException("no ports are free below " + LAST_PORT);
+            }
             boolean guard = port % BLOCK == 0;
             try {
                 ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
