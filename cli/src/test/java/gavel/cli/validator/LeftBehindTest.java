@@ -55,7 +55,7 @@ class LeftBehindTest {
 
                 assertThat(admin.gavel("validator doctor @1/a/validator-0.json").text())
                         .contains("1 of 2 others are ready", "spoken by c; install the same release");
-                assertThat(admin.gavel("exchange ready --key @exchange.key --cluster @1/a/cluster.json")
+                assertThat(admin.gavel("exchange ready --cluster @1/a/cluster.json")
                                 .text())
                         .contains("on release 5.0.0, not " + Release.VERSION);
             }

@@ -257,8 +257,7 @@ class ConfidentialTest {
                 .filteredOn(route -> route.audience() == Access.Audience.ANYONE
                         && route.path().startsWith(Urls.auction(":auction/")))
                 .map(route -> route.segments().getLast())
-                .containsOnly(
-                        "entries", "receipts", "own-entries", "lots", ":lot", "bulletin", "result", "end", "listing");
+                .containsOnly("entries", "receipts", "lots", ":lot", "bulletin", "result", "end", "listing");
         assertThat(new Route(HttpMethod.GET, "/new", Request::replyEmpty).audience())
                 .isEqualTo(Access.Audience.EXCHANGE);
     }
