@@ -86,11 +86,14 @@ test("the desk refuses a spreadsheet with a mistake, and says where it is", asyn
 
 test("the desk previews a spreadsheet, sends it once, and shows its text as text", async () => {
   const markup = "<img src=x onerror=alert(1)>";
-  for (const outcome of ["verified receipt: 2 of 2 bids", "not placed twice: 2"]) {
-    await choose("Lot;Amount;Reference", `north;1.200,50;${markup}`, "coast;1100;");
-    await press("Seal and send 2 bids");
-    await see(desk, outcome);
-  }
+  const file = ["Lot;Amount;Reference", `north;1.200,50;${markup}`, "coast;1100;"];
+  await choose(...file);
+  await press("Seal and send 2 bids");
+  await see(desk, "verified receipt: 2 of 2 bids");
+  await choose(...file);
+  await see(desk, "there is nothing to send");
+  assert.ok(await desk.getByRole("button", { name: "Seal and send 0 bids" }).isDisabled());
+  await press("Cancel");
   await row(desk, "1,200.50", markup, "Sealed").waitFor();
   assert.equal(await row(desk, "Sealed").count(), 2);
   assert.equal(await desk.locator("img").count(), 0);
@@ -383,4 +386,24 @@ test("the client's bid stays sealed without a quorum, and wins when it returns",
   await see(board, "Sold to wind for 2,300.00");
   const late = market.sealer(today, "wind").bid({ lot: 1, amountCents: 1n, depositCents: 2n });
   assert.deepEqual(await market.client.place(late), { type: "refused", reason: "closed" });
+});
+
+test("a search for 'sold' finds the lots that were sold, and no unsold one", async () => {
+  const auction = await beforeClose("searched", 15, async (name, close) => {
+    const id = await market.list(
+      name,
+      close,
+      [..."abcdefghij"].map((lot) => `${lot},1000,5000,,`),
+    );
+    await market.bid("solar", id, "send", market.file("two.csv", ["lot,amount", "a,1100", "b,1200"]));
+    return id;
+  });
+  const board = await market.open(`${market.board()}#/auctions/${auction}`);
+  await row(board, "1,200.00").waitFor();
+  await board.getByLabel("Search lots").fill("unsold");
+  await row(board, "solar").first().waitFor({ state: "detached" });
+  assert.equal(await row(board, "Unsold").count(), 8);
+  await board.getByLabel("Search lots").fill("sold");
+  await row(board, "solar").nth(1).waitFor({ timeout: 5_000 });
+  assert.equal(await row(board, "Unsold").count(), 0);
 });

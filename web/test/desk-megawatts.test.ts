@@ -79,6 +79,43 @@ test("a curve is typed, changed, re-priced and then replaced by a book, with no 
   await see(desk, "Your exposure is 0.00");
 });
 
+test("the free funds follow within seconds what a command bids, in any open auction", async () => {
+  await market.enrol(["tidal"], "10000");
+  const [shown, other] = [await list("shown", "+80m"), await list("other", "+85m")];
+  const desk = await market.openAt(shown, await market.desk("tidal"));
+  // The page's own reads are at least 45 s apart.
+  const free = (funds: string) => desk.getByLabel("Funds").getByText(funds).waitFor({ timeout: 20_000 });
+  await free("10,000.00");
+  await market.bid("tidal", shown, "place", "cable", "400");
+  await free("9,600.00");
+  await market.bid(market.bareKey("tidal"), other, "place", "cable", "70");
+  await free("9,530.00");
+  await Promise.all([shown, other].map((id) => market.gavel("exchange", "cancel", id, "--reason", "Done")));
+});
+
+test("a curve's steps are listed together, the dearest first", async () => {
+  const desk = await market.openAt(await list("sorted", "+70m"), address);
+  const steps = async (table: string) =>
+    (await desk.getByRole("table", { name: table }).innerText()).match(/(?<=MW at )\d+/g)?.join();
+  await upload(desk, book("first,9,10,a", "second,50,10,", "first,100,10,b", "first,20,10,c"), BOOK);
+  assert.equal(await steps("Preview"), "100,20,9,50");
+  await press(desk, "Set the book of 4 bids");
+  await row(desk, "9.00", "Sealed").waitFor();
+  assert.match((await steps("Your bids")) ?? "", /100,20,9/);
+  await market.gavel("exchange", "cancel", "sorted", "--reason", "Done");
+});
+
+test("the empty form is the one that most lots need", async () => {
+  const lots = market.file("whole.csv", ["lot,quantity,reserve,minutes", "split,100,0,15", "a,,1,", "b,,1,"]);
+  await market.gavel("exchange", "list", lots, "--name", "whole", "--close", "+1h", "--collateral", "limit");
+  const desk = await market.openAt((await market.client.auction("whole")).id, address);
+  await see(desk, "A curve is several rows");
+  assert.equal(await desk.getByLabel("Price for each MWh").count(), 0);
+  await desk.getByLabel("Lot", { exact: true }).fill("split");
+  await desk.getByLabel("Price for each MWh").waitFor();
+  await market.gavel("exchange", "cancel", "whole", "--reason", "Done");
+});
+
 test("an open dialog takes nothing from the step that another machine's book puts on its line", async () => {
   const auction = await list("moved", "+90m");
   await market.bid("hydro", auction, "set", book("first,30,10,", "first,20,20,", "first,10,90,"));

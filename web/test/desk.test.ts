@@ -14,6 +14,7 @@ import {
   replace,
   row,
   see,
+  text,
   type,
   upload,
   WITHDRAWALS,
@@ -133,6 +134,16 @@ test("a file with a price beside the amount is refused", async () => {
   await see(desk, 'it has the column "price"');
 });
 
+test("two rows that say the same are sent only if the trader means both", async () => {
+  const desk = await openAt(second);
+  await upload(desk, bids("west,1200", "south,1200", "west,1200"));
+  await button(desk, "Seal and send 3 bids").waitFor();
+  assert.ok(await button(desk, "Seal and send 3 bids").isDisabled());
+  await see(desk, "2 rows bid 1,200.00 on west");
+  await desk.getByLabel("send each of these rows").check();
+  assert.ok(await button(desk, "Seal and send 3 bids").isEnabled());
+});
+
 test("a corrected file is not called new, and both amounts stand only if the trader asks", async () => {
   const desk = await openAt(second);
   await send(desk, "east,3100");
@@ -239,6 +250,9 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
   await see(desk, "That book will never count");
   // Once the requests have given up, only the desk itself can send them again.
   await desk.getByText("No receipt yet: 1").nth(2).waitFor();
+  await see(desk, "Not withdrawn yet in first: north.");
+  assert.doesNotMatch(await text(desk), /^(Withdrawn|Sealed|Re-priced) in|Connection refused/m);
+  await desk.getByLabel("Lot", { exact: true }).fill("w");
 
   await market.gavel("cluster", "up");
   await row(desk, "north", "Withdrawn").waitFor();

@@ -107,7 +107,7 @@ test("but not a new bid that has taken the place of one", async () => {
   await market.bid(other, auction, "withdraw", "north");
   await market.bid(other, auction, "place", "north", "1900", "--reference", "new");
   await press(desk, "Withdraw 1 bid");
-  await see(desk, /verified receipt|Nothing was sent/);
+  await see(desk, /Not withdrawn in taken: north|Nothing was sent/);
   assert.deepEqual(await standing(auction), ["north 1900.00"]);
 });
 
@@ -207,7 +207,6 @@ test("the advice for a withdrawn bid that is typed again, and for a row that fit
   await withdraw(desk, "north");
   await see(desk, "verified receipt");
   await type(desk, "north", "2800");
-  await press(desk, "Seal and send 1 bid");
   await see(desk, "give it a new reference");
   const slot = await row(desk, "south", "1,500.00").locator("code").innerText();
   await upload(desk, market.file("slots.csv", ["lot,amount,slot", `south,1450,${slot}`]), NEW_AMOUNTS);

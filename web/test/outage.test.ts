@@ -99,7 +99,7 @@ test("while no validator answers, a reloaded page lists the bids and takes a cha
     await row(desk, lot, "withdrawal pending").waitFor();
   }
   assert.ok(polls.includes(UNDER_WAY), "a question about a ticket is answered before the work is done");
-  await see(desk, "Your bids may be out of date");
+  await see(desk, "this page may be out of date");
 
   await replace(desk, "lot-a", "1200");
   await row(desk, "lot-a", "1,400.00", "replacement pending").waitFor();
@@ -122,7 +122,7 @@ test("a bid that cannot be taken is said to be neither sent nor stored", async (
 
 test("the withdrawal of a bid that another copy sealed is pending, with no claim of a receipt", async () => {
   await row(pages.copied, "lot-a", "withdrawal pending").waitFor();
-  await see(pages.copied, /verified receipt: 0 of 1 bid.\s+No receipt yet: 1/);
+  await see(pages.copied, /^Not withdrawn yet in long: lot-a.\s+No receipt yet: 1/);
 });
 
 test("asking for the amount that stands is not said to have a receipt because the bid has one", async () => {

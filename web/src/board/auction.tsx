@@ -128,8 +128,8 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
           ]}
           search={{
             label: results.value && !divisible ? "Search lots and winners" : "Search lots",
-            text: ({ name, product, result }) =>
-              `${name} ${product?.border ?? ""} ${result ? (result.winner?.account ?? outcomeOf(result)[0]) : ""}`,
+            text: ({ name, product, result }) => `${name} ${product?.border ?? ""} ${result?.winner?.account ?? ""}`,
+            state: ({ result }) => (result ? outcomeOf(result)[0] : ""),
           }}
         />
       )}
@@ -174,7 +174,11 @@ export function AuctionsPage({ source, pulse }: Pick<AuctionProps, "source" | "p
             { heading: "Close", minor: true, cell: ({ closeNs }) => date(closeNs) },
             { heading: "Lots", numeric: true, cell: ({ lots }) => number(lots) },
           ]}
-          search={{ label: "Search auctions", text: ({ name, stage }) => `${name} ${stage}` }}
+          search={{
+            label: "Search auctions",
+            text: ({ name }) => name,
+            state: (auction) => stageOf(auction, pulse, outOfDate)[0],
+          }}
           empty={pulse.auctions ? "No auction is listed yet." : "The auctions cannot be read yet."}
         />
       )}

@@ -61,7 +61,8 @@ function Revealed({ result, offer, rows }: { result: LotResult; offer: Offer; ro
         columns={columns(result)}
         search={{
           label: "Search accounts and slots",
-          text: (row) => `${row.account} ${row.slot} ${row.replaces ?? ""} ${row.outcome[0]}`,
+          text: (row) => `${row.account} ${row.slot} ${row.replaces ?? ""}`,
+          state: (row) => row.outcome[0],
         }}
         empty="Nobody bid on this lot."
       />

@@ -95,7 +95,7 @@ export interface Form {
 }
 
 export interface Slip {
-  kind: "range" | "deposit" | "further" | "unread";
+  kind: "range" | "deposit" | "further" | "unread" | "twice";
   id: string;
   message: string;
 }
@@ -171,6 +171,8 @@ export class Declined extends Error {
     super(message);
   }
 }
+
+export const isOutage = (error: unknown) => error instanceof Declined && error.why === "outage";
 
 const UNDER_WAY = 202;
 const UNDER_WAY_MS = 200;

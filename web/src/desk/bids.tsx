@@ -3,6 +3,9 @@ import { number, stamp } from "../ui/format.ts";
 import { ROW_STATUS, Slot, StatusPill, type Tone } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, type Award, type OwnBid, type Statement, stands, waits } from "./api.ts";
+import { hasEnded } from "./auction.tsx";
+import { inCurves } from "./curves.ts";
+import { Unconfirmed } from "./notices.tsx";
 import type { Terms } from "./terms.ts";
 import { amount, ask, reason, sentence } from "./words.ts";
 
@@ -50,13 +53,22 @@ interface Props {
   statement: Statement;
   /** Whether a quorum has said what the account has. */
   wasRead: boolean;
+  bidding: boolean;
   terms: Terms;
   awards: Award[] | undefined;
   /** Absent once bidding has ended. */
   onChange: ((bid: OwnBid) => void) | undefined;
 }
 
-export function Bids({ auction, statement: { bids, earlier }, wasRead, terms, awards, onChange }: Props) {
+export function Bids({
+  auction,
+  statement: { bids, earlier, exposure },
+  wasRead,
+  bidding,
+  terms,
+  awards,
+  onChange,
+}: Props) {
   const winners = awards && new Set(awards.flatMap((award) => award.bids).map(({ slot }) => slot));
   const state = (bid: OwnBid) => describe(bid, auction, winners);
   const deposit: Column<OwnBid> = {
@@ -99,13 +111,27 @@ export function Bids({ auction, statement: { bids, earlier }, wasRead, terms, aw
       ),
   };
   const won = (bid: OwnBid) => Number(winners?.has(bid.slot) ?? false);
+  const live = bids.filter((bid) => bid.state !== "withdrawn").reverse();
+  const ended = bids.filter((bid) => bid.state === "withdrawn").reverse();
   return (
     <Table
       title={`Your bids in ${auction.name}`}
-      rows={[...earlier, ...bids].toReversed().sort((a, b) => won(b) - won(a))}
+      rows={[...inCurves(live, (bid) => bid.amount), ...ended, ...earlier.toReversed()].sort((a, b) => won(b) - won(a))}
       columns={onChange ? [...columns, change] : columns}
-      search={{ label: "Search your bids", text: (bid) => `${bid.lot} ${bid.reference} ${state(bid)[0]}` }}
+      search={{
+        label: "Search your bids",
+        text: (bid) => `${bid.lot} ${bid.reference}`,
+        state: (bid) => state(bid)[0],
+      }}
       empty={wasRead ? "You have no bids in this auction." : "Your bids have not been read from the cluster yet."}
-    />
+    >
+      {exposure && !hasEnded(auction) && bids.length > 0 && (
+        <p class="muted">
+          Your exposure is {amount(exposure)}. That is the most that these bids could cost, and your funds must cover
+          it.
+        </p>
+      )}
+      {!hasEnded(auction) && <Unconfirmed bids={bids} bidding={bidding} />}
+    </Table>
   );
 }

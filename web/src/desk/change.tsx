@@ -39,8 +39,8 @@ export function Change({ auction, terms, bid, bids, sent, onSend, onPreview, onC
   const isAsShown = same !== undefined;
   const own = sent
     .filter(
-      ({ form, answer, mistake }) =>
-        form.kind === "replace" && !mistake && answer?.outcome.conclusion !== "needs_attention",
+      ({ form, answer, error }) =>
+        form.kind === "replace" && !error && answer?.outcome.conclusion !== "needs_attention",
     )
     .flatMap(({ form }) => form.rows)
     .filter(({ slot }) => slot === bid.slot)

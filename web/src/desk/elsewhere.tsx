@@ -3,16 +3,17 @@ import { count, date } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Auction, waits } from "./api.ts";
 import { cancelledBefore } from "./auction.tsx";
-import { useRead } from "./statement.ts";
+import { useStatement } from "./statement.ts";
 
 interface Props {
   auctions: Auction[];
   shown: Auction | undefined;
   onChoose(id: string): void;
+  onChange(): void;
 }
 
-function Lead({ auction, auctions, shown, onChoose }: Props & { auction: Auction }) {
-  const waiting = useRead(auction).statement?.bids.filter(waits).length ?? 0;
+function Lead({ auction, auctions, shown, onChoose, onChange }: Props & { auction: Auction }) {
+  const waiting = useStatement(auction, 0, onChange).statement?.bids.filter(waits).length ?? 0;
   const cancelled = cancelledBefore(auction, auctions);
   const succeeds = shown !== undefined && cancelled.includes(shown);
   if (waiting === 0 && !succeeds && shown?.stage === "open") {

@@ -16,7 +16,8 @@ export const fieldsOf = (form: HTMLFormElement): Partial<Row> => Object.fromEntr
 function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "terms" | "onEdit" | "onForm">) {
   const { lots, divisible, takesDeposits } = terms;
   const [typed, setTyped] = useState("");
-  const byMegawatt = divisible.has(typed) || (divisible.size > 0 && !lots.includes(typed));
+  // Until a lot is named, the form is the one that most lots need.
+  const byMegawatt = lots.includes(typed) ? divisible.has(typed) : 2 * divisible.size > lots.length;
   return (
     <form
       class="card"

@@ -13,8 +13,8 @@ export interface Sent {
   form: Form;
   progress?: Progress;
   answer?: { outcome: Outcome; atMs: number };
-  /** Why nothing was sent, if a later instruction has taken the place of its preview. */
-  mistake?: Declined;
+  /** Why it has no outcome. */
+  error?: unknown;
 }
 
 /** The rows go as the trader gave them, and the library holds them to what the preview showed. */
@@ -46,8 +46,6 @@ export function useInstructions(auction: Auction, onChange: () => void) {
     setFailure(undefined);
   };
 
-  const forgetAnswered = () => setSent((all) => all.filter(({ answer, mistake }) => !answer && !mistake));
-
   /** Any preview that is shown stays until the new one comes. It returns false if a later one was asked for meanwhile. */
   const revise = async (asked: Form | Promise<Form>, overrides = false) => {
     const turn = ++latest.current;
@@ -72,7 +70,8 @@ export function useInstructions(auction: Auction, onChange: () => void) {
 
   const preview = (asked: Form | Promise<Form>, overrides = false) => {
     cancel();
-    forgetAnswered();
+    // Bad news stays until the next instruction is sent.
+    setSent((all) => all.filter(({ answer }) => answer?.outcome.conclusion !== "confirmed"));
     void revise(asked, overrides);
   };
 
@@ -89,22 +88,20 @@ export function useInstructions(auction: Auction, onChange: () => void) {
     const update = (news: Partial<Sent>) =>
       setSent((all) => all.map((each) => (each.form === form ? { ...each, ...news } : each)));
     cancel();
-    forgetAnswered();
-    setSent((all) => [...all, { form }]);
+    setSent((all) => [...all.filter(({ answer, error }) => !answer && !error), { form }]);
     try {
       const outcome = await api.send(form, (progress) => update({ progress }));
       update({ answer: { outcome, atMs: performance.now() } });
     } catch (error) {
-      setSent((all) => all.filter((each) => each.form !== form));
-      const isMistake = error instanceof Declined && error.why === "mistake";
-      if (isMistake) {
+      if (error instanceof Declined && error.why === "mistake") {
+        setSent((all) => all.filter((each) => each.form !== form));
         // A program that keeps changing one bid must not hold a book up for ever.
         void revise({ ...(previewed?.form ?? form), allow: [] }, form.kind === "book" || previewed?.overrides).then(
-          (isShown) => isShown || setSent((all) => [...all, { form, mistake: error }]),
+          (isShown) => isShown || setSent((all) => [...all, { form, error }]),
         );
-      }
-      if (!isMistake || previewed) {
-        setFailure(error);
+        setFailure(previewed && error);
+      } else {
+        update({ error });
       }
     }
     onChange();

@@ -2,9 +2,9 @@ import "./desk.css";
 import { render } from "preact";
 import { useCallback, useEffect, useState } from "preact/hooks";
 import { message, money, toMs } from "../ui/format.ts";
-import { useAfter, usePoll } from "../ui/hooks.ts";
+import { useAfter, usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Figures, Notice } from "../ui/parts.tsx";
-import { cents, type Overview, overview, storedOverview } from "./api.ts";
+import { cents, isOutage, type Overview, overview, storedOverview } from "./api.ts";
 import { AuctionCard, useChoice, useQuorum } from "./auction.tsx";
 import { Elsewhere } from "./elsewhere.tsx";
 import { Trading } from "./trading.tsx";
@@ -29,20 +29,38 @@ const timed = (said: Overview): Seen => ({
 const look = async () => timed(await overview());
 const recall = async () => timed(await storedOverview());
 
-function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onChange(): void }) {
+interface AccountProps {
+  seen: Seen;
+  /** Why it could not be read again. */
+  error: unknown;
+  /** Whether it is only what the desk had heard before the page was opened. */
+  isRecalled: boolean;
+  changes: number;
+  onChange(): void;
+}
+
+function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
   const { auctions, funds, refusal } = seen;
   const figure = (name: "free" | "held" | "charged") => (funds?.[name] ? money(cents(funds[name])) : "Not known");
   const [auction, choose] = useChoice(auctions, (funds ?? refusal) !== undefined);
   const quorum = useQuorum(auction, auctions, onChange);
+  const outage = !quorum || isOutage(error);
+  useWhenChanged(quorum, onChange);
   return (
     <>
       <h1>{seen.account}</h1>
       {refusal && <Notice tone="bad">{sentence(refusal)}</Notice>}
-      {!quorum && (
+      {outage && (
         <Notice tone="bad">
-          The validators have lost their quorum, or this machine cannot reach them. Until that ends, no bid or change
-          gets a receipt and no result comes. The close does not move, and bids that have a receipt still count.
+          The validators have lost their quorum, or this machine cannot reach them. Until that ends, nothing gets a
+          receipt, and this page may be out of date. The close does not move, and bids that have a receipt still count.
         </Notice>
+      )}
+      {error !== undefined && !isOutage(error) && (
+        <Notice tone="bad">This page may be out of date: {message(error)}</Notice>
+      )}
+      {isRecalled && error === undefined && !outage && (
+        <Notice tone="wait">Waiting for the validators. The auctions may be out of date.</Notice>
       )}
       <div class="pair">
         <AuctionCard
@@ -62,13 +80,13 @@ function Account({ seen, changes, onChange }: { seen: Seen; changes: number; onC
           />
         </section>
       </div>
-      <Elsewhere auctions={auctions} shown={auction} onChoose={choose} />
+      <Elsewhere auctions={auctions} shown={auction} onChoose={choose} onChange={onChange} />
       {auction && (
         <Trading
           key={auction.id}
           auction={auction}
           clockAheadMs={seen.clockAheadMs}
-          quorum={quorum}
+          outage={outage}
           barred={refusal !== undefined}
           changes={changes}
           onChange={onChange}
@@ -112,15 +130,15 @@ function Desk() {
         </div>
       </header>
       <main>
-        {error !== undefined && (
+        {seen ? (
+          <Account seen={seen} error={error} isRecalled={!current} changes={changes} onChange={changed} />
+        ) : error !== undefined ? (
           <Notice tone="bad">
-            {seen ? "Your funds and the auctions may be out of date" : "Your account cannot be shown"}: {message(error)}
+            Your account cannot be shown: {isOutage(error) ? "too few validators can be reached." : message(error)}
           </Notice>
+        ) : (
+          slow && <Notice tone="wait">Waiting for the validators.</Notice>
         )}
-        {error === undefined && slow && !current && (
-          <Notice tone="wait">Waiting for the validators.{seen && " The auctions may be out of date."}</Notice>
-        )}
-        {seen && <Account seen={seen} changes={changes} onChange={changed} />}
       </main>
       <footer>Bids are sealed on this machine, and each receipt is verified against your cluster file.</footer>
     </>

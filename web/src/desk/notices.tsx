@@ -2,7 +2,7 @@
 import { count } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
 import { type Caveats, lacksReceipt, type OwnBid } from "./api.ts";
-import { sentence } from "./words.ts";
+import { names, sentence } from "./words.ts";
 
 /** What has no receipt, in an auction that has not ended. */
 export function Unconfirmed({ bids, bidding }: { bids: OwnBid[]; bidding: boolean }) {
@@ -11,12 +11,12 @@ export function Unconfirmed({ bids, bidding }: { bids: OwnBid[]; bidding: boolea
     return null;
   }
   return (
-    <Notice tone="wait">
+    <p class="muted">
       {due.some(({ change }) => change) && "A bid whose change is pending may still win at its old amount. "}
       {bidding
         ? "What has no receipt may or may not count. While the desk runs, it sends that again until the close."
         : "What has no receipt counts only if the validators had taken it before the close. The result will tell."}
-    </Notice>
+    </p>
   );
 }
 
@@ -24,13 +24,14 @@ export function FailedChanges({ bids }: { bids: OwnBid[] }) {
   const failed = bids.filter(({ change }) => change?.failed);
   return failed.length === 0 ? null : (
     <Notice tone="bad">
-      {count(failed.length, "change")} did not take effect, on {failed[0]?.lot}
-      {failed.length > 1 && " and other lots"}. The table shows what stands.
+      {count(failed.length, "change")} did not take effect, on {names(failed.map(({ lot }) => lot))}. The table shows
+      what stands.
     </Notice>
   );
 }
 
-export function Warnings({ caveats: { doubt, alerts, notes } }: { caveats: Caveats }) {
+/** In an outage the page says once, at its top, that it may be out of date. */
+export function Warnings({ caveats: { doubt, alerts, notes }, outage }: { caveats: Caveats; outage: boolean }) {
   return (
     <>
       {alerts.map((alert) => (
@@ -38,7 +39,7 @@ export function Warnings({ caveats: { doubt, alerts, notes } }: { caveats: Cavea
           {sentence(alert)}
         </Notice>
       ))}
-      {doubt && <Notice tone="wait">Your bids may be out of date: {doubt}.</Notice>}
+      {doubt && !outage && <Notice tone="wait">Your bids may be out of date: {doubt}.</Notice>}
       {notes.map((note) => (
         <Notice key={note} tone="plain">
           {sentence(note)}

@@ -1,9 +1,10 @@
 /** An instruction as the desk understood it, and the last question before it is sent. */
-import { useEffect, useRef } from "preact/hooks";
+import { useEffect, useMemo, useRef } from "preact/hooks";
 import { count, date, money, number, sum } from "../ui/format.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, cents, type Form, type Row, type Slip, type Step, stands, waits } from "./api.ts";
+import { inCurves } from "./curves.ts";
 import type { Draft } from "./instructions.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask, lines, sentence } from "./words.ts";
@@ -31,6 +32,7 @@ const SLIPS: Record<Slip["kind"], { note: string; consent: string }> = {
   range: { note: "Outside the range", consent: "I mean it: send these amounts" },
   deposit: { note: "Deposit shows the amount", consent: "I mean it: send these deposits" },
   further: { note: "A further bid", consent: "I want both to stand" },
+  twice: { note: "The same as another row", consent: "I mean it: send each of these rows as a bid" },
   unread: { note: "Not checked", consent: "I mean it: send without that check" },
 };
 
@@ -42,6 +44,24 @@ const changed = ({ action, from }: Step) =>
   from && (stands(from) || waits(from)) && action !== "pass_over" && action !== "leave_out" ? from : undefined;
 
 const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) => cents(each ?? "0"))));
+
+/** Rows that say the same are two bids to the library, since each has its line. Only a preview can ask whether that is meant. */
+function withRepeatedRows(steps: Step[]): Step[] {
+  const words = ({ lot, amount, quantity, reference }: Step) => JSON.stringify([lot, amount, quantity, reference]);
+  const copies = new Map<string, number>();
+  for (const step of steps.filter(({ amount }) => amount)) {
+    copies.set(words(step), (copies.get(words(step)) ?? 0) + 1);
+  }
+  return steps.map((step) => {
+    const rows = copies.get(words(step)) ?? 0;
+    const slip: Slip = { kind: "twice", id: words(step), message: `${rows} rows bid ${ask(step)} on ${step.lot}` };
+    return step.action === "place" && rows > 1 ? { ...step, slips: [...step.slips, slip] } : step;
+  });
+}
+
+/** Whether sending it would change nothing. A bid that was given before and has no receipt is sent again. */
+const isIdle = ({ action, from }: Step) =>
+  action === "pass_over" || (action === "repeat" && from?.state === "acknowledged");
 
 /** Placing again also covers withdrawals, and bids that are in the new listing already. Neither is news. */
 const isSent = (kind: Form["kind"], { action }: Step) => kind !== "again" || action === "carry";
@@ -180,12 +200,16 @@ export function Preview({
   onSend,
   onCancel,
 }: Props) {
-  const sent = plan.steps.filter((step) => isSent(form.kind, step));
-  const listed = plan.steps.filter((step) => isSent(form.kind, step) || step.action === "leave_out");
+  const steps = useMemo(
+    () => inCurves(withRepeatedRows(plan.steps), (step) => step.amount ?? step.from?.amount),
+    [plan],
+  );
+  const sent = steps.filter((step) => isSent(form.kind, step));
+  const listed = steps.filter((step) => isSent(form.kind, step) || step.action === "leave_out");
   const isBook = form.kind === "book";
-  const size = isBook ? form.rows.length : sent.length;
+  const size = isBook ? form.rows.length : sent.filter((step) => !isIdle(step)).length;
   const exposure: Record<string, string> = plan.exposure ? { "Exposure then": amount(plan.exposure) } : {};
-  const slips = plan.steps.flatMap((step) => step.slips);
+  const slips = steps.flatMap((step) => step.slips);
   const allowed = new Set(form.allow);
   const isMeant = sent.every((step) => step.slips.every(({ id }) => allowed.has(id)));
   const top = useRef<HTMLElement>(null);
@@ -200,7 +224,11 @@ export function Preview({
         </div>
         <Figures figures={{ ...(isBook ? bookFigures(sent) : figures(form.kind, sent, terms)), ...exposure }} />
         {isBook && <p>Every bid that is not in the file is withdrawn. All of these changes count, or none does.</p>}
-        {plan.doubt && <Notice tone="wait">This preview may be out of date: {plan.doubt}.</Notice>}
+        {size === 0 && sent.length > 0 && !isBook && <p>Every row was given before, so there is nothing to send.</p>}
+        {sent.some(({ action }) => action === "pass_over") && form.kind === "place" && (
+          <p>To place a bid afresh that you have replaced or withdrawn, give it a new reference.</p>
+        )}
+        {plan.doubt && <Notice tone="wait">This preview may be out of date, since too few validators answered.</Notice>}
         {overrides && (
           <Notice tone="wait">These amounts will stand, even if the bids change before you send them.</Notice>
         )}
@@ -212,7 +240,7 @@ export function Preview({
           <button
             type="button"
             class="primary"
-            disabled={checking || !isMeant || (sent.length === 0 && form.kind !== "book") || plan.mistakes.length > 0}
+            disabled={checking || !isMeant || (size === 0 && !isBook) || plan.mistakes.length > 0}
             onClick={onSend}
           >
             {VERBS[form.kind]} {count(size, "bid")}

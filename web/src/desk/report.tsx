@@ -2,10 +2,10 @@
 import { count, message, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, Declined, type Form, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
+import { type Auction, Declined, type Form, isOutage, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
-import { ask, lines, sentence } from "./words.ts";
+import { ask, lines, names, sentence } from "./words.ts";
 
 const DONE: Record<Form["kind"], string> = {
   place: "Sealed",
@@ -35,23 +35,42 @@ const NOT_DONE: [Verdict, string, Tone][] = [
 
 const TONES: Record<Outcome["conclusion"], Tone> = { confirmed: "good", unconfirmed: "wait", needs_attention: "bad" };
 
-function headline(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
+function success(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
   const [only] = rows;
-  if (only?.verdict === "done" && rows.length === 1 && (kind === "replace" || kind === "withdraw")) {
+  if (only && rows.length === 1 && (kind === "replace" || kind === "withdraw")) {
     const { from, lot } = only.step;
     const withdrawal = from?.amount ? `withdrawal of ${ask(from)}` : "withdrawal";
     const what = kind === "replace" ? `replacement ${only.step.quantity ? "for" : "at"} ${ask(only.step)}` : withdrawal;
     return `The ${what} on ${lot} in ${auction.name} has a verified receipt.`;
   }
-  const done = rows.filter(({ verdict }) => verdict === "done").length;
-  if (kind === "book" && done > 0 && done === rows.length) {
+  if (kind === "book") {
     const size = rows.filter(({ step }) => step.action !== "withdraw").length;
     const ended = rows.flatMap(({ step }) =>
       step.action === "withdraw" ? `it withdrew ${ask(step.from)} on ${step.lot}` : [],
     );
     return `Your book of ${count(size, "bid")} in ${auction.name} has a verified receipt.\n${lines(ended)}`.trim();
   }
-  return `${DONE[kind]} in ${auction.name}, with a verified receipt: ${number(done)} of ${count(rows.length, "bid")}.`;
+  return `${DONE[kind]} in ${auction.name}, ${receipts(rows.length, rows.length)}`;
+}
+
+const receipts = (done: number, all: number) => `with a verified receipt: ${number(done)} of ${count(all, "bid")}.`;
+
+/** Only a confirmed outcome opens with the words of success. Any other opens with what is missing. */
+function headline(kind: Form["kind"], { auction, conclusion, caveats }: Outcome, rows: Outcome["rows"]): string {
+  const amiss = rows.filter(({ verdict }) => verdict !== "done");
+  if (amiss.length === 0) {
+    const warning = {
+      confirmed: "",
+      unconfirmed: `Not confirmed yet: ${caveats.doubt}.\n`,
+      needs_attention: "This needs your attention.\n",
+    };
+    return warning[conclusion] + success(kind, auction, rows);
+  }
+  const done = DONE[kind].toLowerCase();
+  const yet = amiss.every(({ verdict }) => verdict === "unconfirmed") ? " yet" : "";
+  const rest =
+    amiss.length < rows.length ? ` The rest is ${done}, ${receipts(rows.length - amiss.length, rows.length)}` : "";
+  return `Not ${done}${yet} in ${auction.name}: ${names(amiss.map(({ step }) => step.lot))}.${rest}`;
 }
 
 function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone] {
@@ -65,7 +84,7 @@ function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone]
   });
   const sentences = [
     outcome.auction.id !== shown.id && `${shown.name} had been postponed, so this went to its new listing.`,
-    headline(kind, outcome.auction, rows),
+    headline(kind, outcome, rows),
     repeats > 0 && kind === "place" && `Given before, and not placed twice: ${number(repeats)}.`,
     ...troubles.map(({ text }) => text),
     kind === "place" &&
@@ -94,9 +113,9 @@ interface Props {
   onOverride(form: Form): void;
 }
 
-export function Report({ auction, sent: { form, progress, answer, mistake }, statement, onOverride }: Props) {
-  if (mistake) {
-    return <Failure error={mistake} />;
+export function Report({ auction, sent: { form, progress, answer, error }, statement, onOverride }: Props) {
+  if (error) {
+    return <Failure error={error} />;
   }
   if (!answer) {
     const { done = 0, total = 0 } = progress ?? {};
@@ -135,7 +154,7 @@ export function Report({ auction, sent: { form, progress, answer, mistake }, sta
   const rest = leftOut(form, outcome);
   const alerts = outcome.caveats.alerts.filter((alert) => !statement?.caveats.alerts.includes(alert));
   return (
-    <Answer tone={alerts.length > 0 ? "bad" : tone} about={answer}>
+    <Answer tone={outcome.caveats.alerts.length > 0 ? "bad" : tone} about={answer}>
       <div class="bar">
         <p>{[text, ...alerts.map(sentence)].join("\n")}</p>
         {rest && (
@@ -155,9 +174,7 @@ export function Failure({ error }: { error: unknown }) {
   return (
     <Answer tone="bad" about={error}>
       {error instanceof Declined && (wasSent ? "That book will never count.\n" : "Nothing was sent or stored.\n")}
-      {error instanceof Declined && error.why === "outage" && !wasSent
-        ? `Too few validators can be reached (${said}). Give it again when they are back.`
-        : sentence(said)}
+      {isOutage(error) ? "Too few validators could be reached. Give it again once they can." : sentence(said)}
     </Answer>
   );
 }

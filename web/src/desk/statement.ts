@@ -1,6 +1,7 @@
 /** Keeps the account's bids in an auction up to date. */
-import { usePoll } from "../ui/hooks.ts";
-import { type Auction, auctionApi, Declined, type Statement } from "./api.ts";
+import { sum } from "../ui/format.ts";
+import { usePoll, useWhenChanged } from "../ui/hooks.ts";
+import { type Auction, auctionApi, cents, Declined, lacksReceipt, type Statement, stands } from "./api.ts";
 import { hasEnded } from "./auction.tsx";
 
 /** The folder is on this machine. */
@@ -10,7 +11,7 @@ const READ_MS = 60_000;
 const RETRY_MS = 5_000;
 
 /** Reads the cluster in each stage, and now and then until the end, since the key may be in use elsewhere. */
-export function useRead(auction: Auction) {
+function useRead(auction: Auction) {
   let doubtful = false;
   const read = async () => {
     try {
@@ -34,14 +35,23 @@ export interface Shown extends Statement {
   askedMs: number;
 }
 
-/** The folder has what each read found, and what commands that use it have sent. */
-export function useStatement(auction: Auction, changes: number) {
+/** All that the bids do to the funds, and whether validators may have yet to count it. */
+const claim = ({ bids, exposure }: Statement) =>
+  [exposure, sum(bids.filter(stands).map(({ deposit }) => cents(deposit))), bids.filter(lacksReceipt).length].join();
+
+/**
+ * The folder has what each read found, and what commands that use it have sent.
+ *
+ * @param onFunds called when the bids need other funds, whoever has changed them
+ */
+export function useStatement(auction: Auction, changes: number, onFunds: () => void) {
   const read = useRead(auction);
   const ask = async (): Promise<Shown> => ({
     askedMs: performance.now(),
     ...(await auctionApi(auction.id).storedBids()),
   });
   const stored = usePoll(auction.id, ask, STORED_MS, undefined, `${changes} ${auction.stage} ${read.done}`);
+  useWhenChanged(stored.value && claim(stored.value), onFunds);
   return {
     statement: stored.value,
     wasRead: read.statement !== undefined && read.statement.caveats.doubt === undefined,

@@ -1,35 +1,24 @@
 /** All that the account does in one auction. */
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import { count, message } from "../ui/format.ts";
-import { usePoll } from "../ui/hooks.ts";
+import { usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, auctionApi, Declined, type OwnBid, stands, waits } from "./api.ts";
-import { hasEnded, useIsPastClose } from "./auction.tsx";
+import { type Auction, auctionApi, isOutage, type OwnBid, stands, waits } from "./api.ts";
+import { useIsPastClose } from "./auction.tsx";
 import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
 import { Entering } from "./entering.tsx";
 import { confirmed, type Instructions, useInstructions } from "./instructions.ts";
-import { FailedChanges, Unconfirmed, Warnings } from "./notices.tsx";
+import { FailedChanges, Warnings } from "./notices.tsx";
 import { Preview } from "./preview.tsx";
 import { Failure, Report } from "./report.tsx";
 import { useStatement } from "./statement.ts";
 import { type Terms, useTerms } from "./terms.ts";
-import { amount, lines } from "./words.ts";
+import { lines } from "./words.ts";
 
 const RETRY_MS = 5_000;
-
-/** Calls `onFall` whenever the number has become smaller. */
-function useFall(number: number, onFall: () => void) {
-  const before = useRef(number);
-  useEffect(() => {
-    if (number < before.current) {
-      onFall();
-    }
-    before.current = number;
-  }, [number]);
-}
 
 interface GivingProps {
   auction: Auction;
@@ -103,15 +92,15 @@ interface Props {
   auction: Auction;
   /** Absent if the validators have not been heard. */
   clockAheadMs: number | undefined;
-  quorum: boolean;
+  outage: boolean;
   /** Whether the cluster refuses this key. */
   barred: boolean;
   changes: number;
   onChange(): void;
 }
 
-export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChange }: Props) {
-  const { statement, wasRead, error } = useStatement(auction, changes);
+export function Trading({ auction, clockAheadMs, outage, barred, changes, onChange }: Props) {
+  const { statement, wasRead, error } = useStatement(auction, changes, onChange);
   const terms = useTerms(auction);
   const instructions = useInstructions(auction, onChange);
   const { failure, sent, preview, send, cancel } = instructions;
@@ -125,15 +114,8 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
   const won = usePoll(`${auction.id} ${settled}`, askAwards, RETRY_MS, () => true);
   const bids = statement?.bids ?? [];
 
-  // Receipts also come by themselves, and then the funds have changed.
-  useFall(bids.filter(({ state }) => state === "unconfirmed").length, onChange);
-  // What was said of an outage is stale once it is over. But nothing else says that a book was not set.
-  useFall(Number(!quorum), () => {
-    onChange();
-    if (failure instanceof Declined && failure.why === "outage" && !failure.unsetBook) {
-      cancel();
-    }
-  });
+  // That a preview failed in an outage is stale once that is over.
+  useWhenChanged(outage, () => !outage && isOutage(failure) && cancel());
 
   return (
     <>
@@ -162,27 +144,23 @@ export function Trading({ auction, clockAheadMs, quorum, barred, changes, onChan
           instructions={instructions}
         />
       )}
-      {error !== undefined && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
-      {statement && <Warnings caveats={statement.caveats} />}
-      {!hasEnded(auction) && <Unconfirmed bids={bids} bidding={bidding} />}
+      {error !== undefined && !outage && <Notice tone="wait">Your bids may be out of date: {message(error)}</Notice>}
+      {statement && <Warnings caveats={statement.caveats} outage={outage} />}
       {auction.stage !== "cancelled" && <FailedChanges bids={bids} />}
       {auction.stage === "cancelled" && bids.length > 0 && (
         <Notice tone="plain">None of these bids counts, and every deposit is free.</Notice>
       )}
-      {statement?.exposure && !hasEnded(auction) && bids.length > 0 && (
-        <Notice tone="plain">
-          Your exposure is {amount(statement.exposure)}. That is the most that these bids could cost, and your funds
-          must cover it.
-        </Notice>
-      )}
       {statement && won.value && <Awards terms={terms} awards={won.value} bids={bids} />}
-      {won.error !== undefined && <Notice tone="wait">The result cannot be read yet: {message(won.error)}</Notice>}
+      {won.error !== undefined && !outage && (
+        <Notice tone="wait">The result cannot be read yet: {message(won.error)}</Notice>
+      )}
       {statement && (
         <Bids
           terms={terms}
           auction={auction}
           statement={statement}
           wasRead={wasRead}
+          bidding={bidding}
           awards={won.value ?? undefined}
           onChange={mayChange && !barred ? setChanging : undefined}
         />

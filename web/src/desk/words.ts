@@ -25,3 +25,10 @@ export function lines(texts: string[], most = 5): string {
   const more = distinct.length - most;
   return [...distinct.slice(0, most).map(sentence), ...(more > 0 ? [`And ${number(more)} more.`] : [])].join("\n");
 }
+
+/** "north, south and east", without repeats, and only the first few. */
+export function names(all: string[], most = 8): string {
+  const distinct = [...new Set(all)];
+  const more = distinct.length > most ? [`${number(distinct.length - most)} more`] : [];
+  return new Intl.ListFormat("en-GB").format([...distinct.slice(0, most), ...more]);
+}

@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
 export interface Polled<T> {
   /** The latest answer. It stays while later tries fail. */
@@ -58,6 +58,17 @@ export function useAfter(key: string, delayMs: number): boolean {
     return () => clearTimeout(timer);
   }, [key, delayMs]);
   return passed === key;
+}
+
+/** Calls `onChange` whenever a value that was known has become another. */
+export function useWhenChanged(value: unknown, onChange: () => void) {
+  const before = useRef(value);
+  useEffect(() => {
+    if (before.current !== undefined && before.current !== value) {
+      onChange();
+    }
+    before.current = value;
+  }, [value]);
 }
 
 /** The time by a clock that is `aheadMs` ahead of this machine's. It renders again four times a second. */

@@ -25,7 +25,10 @@ interface Props<T> {
   title: string;
   rows: T[];
   columns: Column<T>[];
-  search: { label: string; text(row: T): string };
+  /** A word may be anywhere in the `text`, but must begin one of the `state`, or "sold" would find "Unsold". */
+  search: { label: string; text(row: T): string; state?(row: T): string };
+  /** Shown between the title and the rows. */
+  children?: ComponentChildren;
   empty?: string;
   /** A table with this name finds its search and its page as it left them, until the page is reloaded. */
   keptAs?: string;
@@ -48,7 +51,7 @@ const classOf = <T,>(column: Column<T>) =>
   (["numeric", "minor", "wraps"] as const).filter((name) => column[name]).join(" ");
 
 /** A table that searches all of its rows, and shows a page of them. */
-export function Table<T>({ title, rows, columns, search, empty = "There are none.", keptAs }: Props<T>) {
+export function Table<T>({ title, rows, columns, search, children, empty = "There are none.", keptAs }: Props<T>) {
   const [{ query, wantedPage }, setView] = useState<View>(kept.get(keptAs) ?? { query: "", wantedPage: 0 });
   const show = (view: View) => {
     setView(view);
@@ -58,7 +61,10 @@ export function Table<T>({ title, rows, columns, search, empty = "There are none
   };
   const setPage = (page: number) => show({ query, wantedPage: page });
   const words = searchable(query).split(/\s+/).filter(Boolean);
-  const found = rows.filter((row) => words.every((word) => searchable(search.text(row)).includes(word)));
+  const has = (row: T, word: string) =>
+    searchable(search.text(row)).includes(word) ||
+    ` ${searchable(search.state?.(row) ?? "").replace("(", "")}`.includes(` ${word}`);
+  const found = rows.filter((row) => words.every((word) => has(row, word)));
   const lastPage = Math.max(0, Math.ceil(found.length / PAGE_ROWS) - 1);
   const page = Math.min(wantedPage, lastPage);
   const shown = found.slice(page * PAGE_ROWS, (page + 1) * PAGE_ROWS);
@@ -76,6 +82,7 @@ export function Table<T>({ title, rows, columns, search, empty = "There are none
           />
         )}
       </div>
+      {children}
       {shown.length === 0 ? (
         <p class="muted">{rows.length === 0 ? empty : "Nothing matches."}</p>
       ) : (
