@@ -156,6 +156,10 @@ final class Weather implements SocketWatcher {
                 || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
                 || (unlisted && read.matches())
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
+        if (fails && traderIsIn("tryAgain")) {
+            // It gives up now, as it would in the end.
+            trader.interrupt();
+        }
         if (fails) {
             fail(request);
         }

@@ -5,9 +5,13 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.file.Presence;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.legacy.OldLayout;
 import gavel.wire.Digest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads the bids and receipts that a release before 4.0.0 kept for one auction. */
 public final class OldBids {
@@ -38,11 +43,23 @@ public final class OldBids {
     /** A folder that does not exist has none, and one with a file damaged or missing throws. */
     public static OldBids read(Path folder) {
         OldBids bids = new OldBids();
-        String[] names = folder.toFile().list((_, name) -> name.matches("[1-9][0-9]*\\" + SUFFIX));
-        for (int number = 1; names != null && number <= names.length; number++) {
+        long files = count(folder);
+        for (int number = 1; number <= files; number++) {
             bids.add(OldBidFile.read(folder.resolve(number + SUFFIX)));
         }
         return bids;
+    }
+
+    private static long count(Path folder) {
+        if (!Presence.isFolder(folder)) {
+            return 0;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> String.valueOf(file.getFileName()).matches("[1-9][0-9]*\\" + SUFFIX))
+                    .count();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Of every entry that the folder has, affirmations too. */

@@ -1,9 +1,9 @@
 package gavel.client.trader;
 
+import gavel.client.ClusterException;
 import gavel.protocol.Money;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What a trader must be told beside the states of its bids.
@@ -18,6 +18,8 @@ public record Caveats(Optional<String> doubt, Optional<Money> excess, List<Strin
     public static final String UNKNOWN_EXPOSURE =
             "the account's exposure is not known, since this folder cannot read the amounts of some bids. If it exceeds the funds, the cheapest bids will be unfunded: check it on the machine that sealed them";
 
+    private static final String REFUSED = "the bids are shown as the folder last knew them: ";
+
     /** The alert that goes with an excess. */
     public static String overdraft(Money excess) {
         return "the account's deposits exceed its funds by " + excess
@@ -30,9 +32,13 @@ public record Caveats(Optional<String> doubt, Optional<Money> excess, List<Strin
                 + " more than its funds, so the cheapest may be unfunded: withdraw or lower some";
     }
 
-    Caveats withAlert(String alert) {
-        return new Caveats(
-                doubt, excess, Stream.concat(alerts.stream(), Stream.of(alert)).toList(), notes);
+    /** The alert for a read that validators have refused. */
+    static String refused(ClusterException refusal) {
+        return REFUSED + refusal.getMessage();
+    }
+
+    boolean wasRefused() {
+        return alerts.stream().anyMatch(alert -> alert.startsWith(REFUSED));
     }
 
     Caveats orInDoubt(Optional<String> why) {

@@ -157,9 +157,7 @@ final class OwnAuction {
         if ((funds.holdsMore() || reading.hidesExposure()) && !info().hasEnded()) {
             alerts.add(Caveats.UNKNOWN_EXPOSURE);
         }
-        reading.refusal()
-                .ifPresent(refusal ->
-                        alerts.add("the bids are shown as the folder last knew them: " + refusal.getMessage()));
+        reading.refusal().map(Caveats::refused).ifPresent(alerts::add);
         if (view.isOpen() && view.present().all().isEmpty() && hasOldBids()) {
             alerts.add("the bids in the cancelled listing from before 4.0.0 are not carried over: send them anew");
         }

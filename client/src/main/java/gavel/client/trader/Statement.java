@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.tally.Status;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,22 +15,25 @@ import java.util.Optional;
  */
 public record Statement(
         AuctionInfo auction, List<OwnBid> bids, List<OwnBid> earlier, Optional<Money> exposure, Caveats caveats) {
-    /** What the list comes to. It is {@code CONFIRMED} only if it shows for certain what counts, and nothing is left to the trader. */
+    /** What the list comes to. It is {@code CONFIRMED} only if every bid that has not been withdrawn is known to compete. */
     public Outcome.Conclusion conclusion() {
-        if (caveats.doubt().isPresent()) {
-            return Outcome.Conclusion.UNCONFIRMED;
-        } else if (!caveats.alerts().isEmpty() || has(OwnBid.State.WAITING)) {
-            return Outcome.Conclusion.NEEDS_ATTENTION;
-        } else if (has(OwnBid.State.UNCONFIRMED)) {
+        boolean inDoubt = bids.stream().anyMatch(bid -> bid.state() == OwnBid.State.UNCONFIRMED);
+        // Asking again cannot settle what validators refuse to show.
+        if (caveats.doubt().isPresent() || (inDoubt && !caveats.wasRefused())) {
             return Outcome.Conclusion.UNCONFIRMED;
         }
-        boolean hasLostAll = has(OwnBid.State.REFUSED, OwnBid.State.EXCLUDED)
-                && !has(OwnBid.State.ACKNOWLEDGED, OwnBid.State.REVEALED);
-        return hasLostAll ? Outcome.Conclusion.NEEDS_ATTENTION : Outcome.Conclusion.CONFIRMED;
+        return caveats.alerts().isEmpty() && bids.stream().allMatch(Statement::isAsMeant)
+                ? Outcome.Conclusion.CONFIRMED
+                : Outcome.Conclusion.NEEDS_ATTENTION;
     }
 
-    private boolean has(OwnBid.State... states) {
-        return bids.stream().map(OwnBid::state).anyMatch(List.of(states)::contains);
+    private static boolean isAsMeant(OwnBid bid) {
+        return switch (bid.state()) {
+            case ACKNOWLEDGED, REPLACED, WITHDRAWN -> true;
+            case REVEALED ->
+                bid.status().filter(it -> it == Status.WON || it == Status.LOST).isPresent();
+            case UNCONFIRMED, REFUSED, WAITING, EXCLUDED -> false;
+        };
     }
 
     /** Those that {@link Request.Again} is for. */
