@@ -1,10 +1,10 @@
 package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Client;
 import gavel.client.trader.AccountFolder;
-import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
@@ -58,11 +58,8 @@ class PastDaysTest {
                     .contains(new Money(5_300));
             assertLeavesMemory(slot, trader);
             Wish first = Wish.of("north", new Money(5_000), Optional.empty(), "");
-            assertThat(trader.bids(player.auction())
-                            .place(List.of(first), false, Progress.NONE)
-                            .rows())
-                    .extracting(Outcome.Row::verdict)
-                    .containsExactly(Outcome.Verdict.PASSED_OVER);
+            assertThatThrownBy(() -> trader.bids(player.auction()).place(List.of(first), false, Progress.NONE))
+                    .hasMessageContaining("was given before");
         }
     }
 

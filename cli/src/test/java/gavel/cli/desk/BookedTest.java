@@ -43,7 +43,8 @@ class BookedTest {
                 Money.ZERO,
                 List.of(),
                 List.of(),
-                empty());
+                empty(),
+                false);
         var caveats = new Caveats(doubt, empty(), List.of(alerts), List.of());
         return Booked.of(new Outcome(auction, List.of(new Outcome.Row(step, row, empty(), empty())), caveats))
                 .verdict();

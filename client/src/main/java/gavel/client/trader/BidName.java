@@ -8,16 +8,17 @@ import gavel.protocol.bid.Line;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * Says which bid is to be changed. The bid must fit every part that is not empty.
  *
- * @param which its reference, its lot or the start of its slot
+ * @param which its lot or its reference. Beside a lot it is the slot in a saved list, which names no bid
  * @param row where it is in its file, for error messages
- * @param amount what the bid asks for, or once did. It picks no bid, but the one that a lot or line alone finds must fit it
+ * @param amount what the bid asks for, or did when it was withdrawn. It picks no bid, but stops a withdrawal that finds another
  * @param quantity likewise
- * @param unreferenced whether its reference is left empty, so that it may mean an ended bid that had none
+ * @param unreferenced whether its reference is left empty, so that it means a bid with none, if the lot has had one
  */
 public record BidName(
         String which,
@@ -59,12 +60,9 @@ public record BidName(
     }
 
     private static BidName withdrawnIn(Row row) {
-        BidName name = in(row);
-        return name.isOnlyPlace()
-                ? name.asking(
+        return in(row).asking(
                         Optional.of(row).filter(_ -> row.isFilled("amount")).map(Wish::amountIn),
-                        row.optionalMegawatts("quantity"))
-                : name;
+                        row.optionalMegawatts("quantity"));
     }
 
     public BidName asking(Optional<Money> price, Optional<Integer> megawatts) {
@@ -93,13 +91,25 @@ public record BidName(
         return "the bid with " + describe();
     }
 
-    boolean isOnlyLot() {
-        return isOnlyPlace() && line.isEmpty();
+    /** With its word read as a lot or as a reference, and without a slot that it does not need. */
+    BidName spelledOut(Predicate<String> isLot) {
+        if (lot.isEmpty() && isLot.test(which)) {
+            return new BidName("", which, reference, line, row, amount, quantity, unreferenced);
+        } else if (lot.isEmpty() && reference.isEmpty()) {
+            return new BidName("", "", which, line, row, amount, quantity, unreferenced);
+        }
+        return reference.isEmpty() && line.isEmpty()
+                ? this
+                : new BidName("", lot, reference, line, row, amount, quantity, unreferenced);
     }
 
-    /** Whether it says where a bid is, and not which. */
+    /** Whether it says where, and nothing of the bid that is there. */
     boolean isOnlyPlace() {
-        return which.isEmpty() && reference.isEmpty();
+        return which.isEmpty() && reference.isEmpty() && !asks() && !(unreferenced && line.isEmpty());
+    }
+
+    boolean asks() {
+        return amount.isPresent() || quantity.isPresent();
     }
 
     /** Says where a mistake about this bid is. */
@@ -108,18 +118,17 @@ public record BidName(
     }
 
     String ambiguity(int bids) {
-        return "%d bids have %s: name one by its reference or its slot".formatted(bids, describe());
+        return "%d bids have %s: name one by its lot and its line or reference".formatted(bids, describe());
     }
 
     /** As it follows "no bid has". */
     String describe() {
         if (lot.isEmpty()) {
-            return "the reference, lot or slot " + Texts.quote(which);
+            return "the lot or reference " + Texts.quote(which.isEmpty() ? reference : which);
         }
         return "the lot " + Texts.quote(lot)
                 + (reference.isEmpty() ? "" : " and the reference " + Texts.quote(reference))
-                + (line.isEmpty() ? "" : " and the line " + line)
-                + (which.isEmpty() ? "" : " and the slot " + Texts.quote(which));
+                + (line.isEmpty() ? "" : " and the line " + line);
     }
 
     /** Throws unless the text is a line or empty. */

@@ -246,7 +246,7 @@ final class Command {
                         .map(step -> new Outcome.Row(
                                 step,
                                 Outcome.Verdict.UNCONFIRMED,
-                                view.line(Verdicts.line(step)).bid().map(bid -> bid.answering(step.reference(), true)),
+                                view.line(step.id()).bid().map(bid -> bid.answering(step.reference(), true)),
                                 why))
                         .toList(),
                 new Caveats(why, Optional.empty(), List.of(), List.of())));

@@ -11,8 +11,7 @@ import java.util.stream.Stream;
  *
  * @param kinds every slip of these kinds
  * @param ids single slips, as a preview showed them
- * @param shown the {@link Plan.Step#latest} of a preview's steps. A replacement or withdrawal is then left out if a new bid has taken the
- *     place of its own, and any other request sends nothing if a bid that it would override has changed
+ * @param shown the {@link Plan.Step#latest} of a preview's steps. The request then sends nothing if a line that it would set has changed
  */
 public record Consent(Set<Slip.Kind> kinds, Set<String> ids, Optional<Set<Digest>> shown) {
     public static final Consent NONE = of();

@@ -71,14 +71,16 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean isBook = stored.planned().together();
         return auction.look(view -> {
             Verdicts verdicts = new Verdicts(
-                    Optional.of(request),
+                    request,
                     stored.planned(),
                     isBook ? List.of() : stored.sealed(),
                     view,
                     doubt,
                     auction.trader.client.clock().strays());
-            Caveats caveats = auction.caveats(view, reading, verdicts.alerts(), unwritten)
-                    .orInDoubt(isBook ? doubt : verdicts.unconfirmedBeside());
+            List<String> notes =
+                    Stream.concat(unwritten.stream(), verdicts.notes()).toList();
+            Caveats caveats =
+                    auction.caveats(view, reading, verdicts.alerts(), notes).orInDoubt(doubt.filter(_ -> isBook));
             return new Outcome(view.auction(), verdicts.rows(), caveats, commit);
         });
     }

@@ -22,15 +22,6 @@ record Draft(
         Origin origin,
         Scope scope,
         Optional<Word> original) {
-    static Draft withdrawal(LineId id, Revision revision, long mark, String reference, Origin origin, Scope scope) {
-        return new Draft(id, revision, mark, Optional.empty(), Money.ZERO, reference, origin, scope, Optional.empty());
-    }
-
-    /** That of its original. */
-    Words listing() {
-        return original.orElseThrow().listing;
-    }
-
     @Override
     public String toString() {
         return "a value of " + id;

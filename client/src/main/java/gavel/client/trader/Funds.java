@@ -61,11 +61,6 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
                 books.stream().filter(it -> !it.listing().equals(listing)).toList());
     }
 
-    /** Whether an auction has a credit limit, so that what is free depends on amounts. */
-    boolean followAmounts() {
-        return books.stream().anyMatch(it -> it.listing().hasLimit());
-    }
-
     Optional<Money> excess() {
         BigInteger over = freeCents().negate();
         return Optional.of(over).filter(cents -> cents.signum() > 0).map(Funds::capped);

@@ -27,13 +27,10 @@ import java.util.stream.Stream;
 
 /**
  * Words by lot and line, highest first. A sweep is also put on every other line where it ends a word, so whatever reads a line
- * sees it as a withdrawal there. So is {@link Word#asEnding what stands for} a word that ends a bid by its mark. A conditional change
- * that has lapsed is on no line. {@link LotHistory} decides all of that.
+ * sees it as a withdrawal there. Listings from before 6.0.0 need more, which {@link LotHistory} decides: a word that ends a bid by its
+ * mark {@link Word#asEnding appears} on that bid's line, and a conditional change that has lapsed is on none.
  */
 final class LineIndex {
-    /** What the rules make of a lot. */
-    private record Judged(Map<Line, List<Word>> lines, List<Word> lapsed, List<Word> aside) {}
-
     /** @param line the first that had the mark */
     private record Uses(Line line, boolean isOnSeveralLines, boolean isOutsideBooks) {
         Uses and(Uses other) {
@@ -52,7 +49,7 @@ final class LineIndex {
     /** Where a mark may end a bid on another line, or pass to a bid that has none. */
     private final Set<String> lotsWhereMarksAct = new HashSet<>();
 
-    private final Map<String, Judged> judged = new ConcurrentHashMap<>();
+    private final Map<String, Map<Line, List<Word>>> judged = new ConcurrentHashMap<>();
     private boolean hasMarks;
 
     /** @param binds whether a conditional change, the first word, has to reckon with the second */
@@ -91,21 +88,11 @@ final class LineIndex {
                 .flatMap(line -> line.stream().filter(word -> word.id.equals(line.getLast().id)));
     }
 
-    /** The changes that would be their lines' last words, had they not lapsed. */
-    Stream<Word> lapsed() {
-        return lotsWithConditions.stream()
-                .sorted()
-                .flatMap(lot -> judged(lot).lapsed().stream())
-                .filter(change -> withLapsed(change.id).getFirst().equals(change));
-    }
-
-    /** The withdrawals by mark that are on no line, since another bid has theirs. They count all the same. */
-    List<Word> aside(String lot) {
-        return needsJudging(lot) ? judged(lot).aside() : List.of();
-    }
-
-    List<Word> withLapsed(LineId id) {
-        return byLot.getOrDefault(id.lot(), Map.of()).getOrDefault(id.line(), List.of());
+    /** The lot's words that end the earlier bids with this mark, on any line. */
+    Stream<Word> endingMark(String lot, long mark) {
+        return hasMarks && marksByLot.getOrDefault(lot, Map.of()).containsKey(mark)
+                ? words(lot).filter(word -> word.sealedMark == mark && !word.isInABook())
+                : Stream.empty();
     }
 
     Stream<Word> sweeps(String lot) {
@@ -113,7 +100,7 @@ final class LineIndex {
     }
 
     Map<Line, List<Word>> on(String lot) {
-        return needsJudging(lot) ? judged(lot).lines() : byLot.getOrDefault(lot, Map.of());
+        return needsJudging(lot) ? judged.computeIfAbsent(lot, this::judge) : byLot.getOrDefault(lot, Map.of());
     }
 
     /** Whether more than a line's own order and the sweeps can decide what stands on the lot. */
@@ -210,11 +197,7 @@ final class LineIndex {
         }
     }
 
-    private Judged judged(String lot) {
-        return judged.computeIfAbsent(lot, this::judge);
-    }
-
-    private Judged judge(String lot) {
+    private Map<Line, List<Word>> judge(String lot) {
         List<Fate<Word>> fates = fates(lot, _ -> true);
         fates.forEach(fate -> fate.entry().mark = fate.mark());
         // The words in doubt may never arrive, and another may then be the one to end a bid.
@@ -227,20 +210,21 @@ final class LineIndex {
                 .forEach(fate -> fate.endedBy()
                         .ifPresent(ender -> enders.computeIfAbsent(fate.entry(), _ -> new TreeSet<>(highestFirst))
                                 .add(ender)));
-        Map<Boolean, List<Word>> offByLapse = fates.stream()
-                .filter(fate -> !fate.isOnItsLine())
-                .collect(Collectors.groupingBy(Fate::hasLapsed, Collectors.mapping(Fate::entry, Collectors.toList())));
-        Set<Word> aside = Set.copyOf(offByLapse.getOrDefault(false, List.of()));
+        Set<Word> off = entries(fates, fate -> !fate.isOnItsLine());
+        Set<Word> aside = entries(fates, fate -> !fate.isOnItsLine() && !fate.hasLapsed());
         ofTheProven.stream()
                 .filter(fate -> aside.contains(fate.entry()))
                 .forEach(fate -> fate.replaces()
                         .ifPresent(bid -> enders.computeIfAbsent(bid, _ -> new TreeSet<>(highestFirst))
                                 .add(fate.entry())));
-        Set<Word> off = offByLapse.values().stream().flatMap(List::stream).collect(Collectors.toSet());
         Map<Line, List<Word>> lines = new LinkedHashMap<>(byLot.getOrDefault(lot, Map.of()));
         lines.replaceAll((_, line) -> withEndings(without(off, line), enders));
         lines.values().removeIf(List::isEmpty);
-        return new Judged(lines, offByLapse.getOrDefault(true, List.of()), offByLapse.getOrDefault(false, List.of()));
+        return lines;
+    }
+
+    private static Set<Word> entries(List<Fate<Word>> fates, Predicate<Fate<Word>> such) {
+        return fates.stream().filter(such).map(Fate::entry).collect(Collectors.toSet());
     }
 
     private List<Fate<Word>> fates(String lot, Predicate<Word> inTheCut) {

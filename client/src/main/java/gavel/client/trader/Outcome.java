@@ -10,7 +10,7 @@ import java.util.Optional;
 /**
  * What came of a request.
  *
- * @param auction where it went, which for a change is the present listing of a postponed auction
+ * @param auction where it went
  * @param rows one for each step of its plan
  * @param commit the slot whose one receipt proves a whole book. It is empty for other requests, and if the exchange has withdrawn every lot
  */
@@ -28,9 +28,7 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
         REFUSED,
         /** A later instruction for the bid takes its place. */
         OVERRIDDEN,
-        /** It was given before, and the replacement or withdrawal that followed it is confirmed. */
-        PASSED_OVER,
-        /** The listing was cancelled meanwhile, and it waits for {@link Request.Again}. A change with no receipt is unconfirmed. */
+        /** The listing was cancelled meanwhile, so it does not count. This folder's {@link Request.Again} takes it for its line's last word. */
         WAITING,
         /** See {@link Plan.Step#whyLeftOut}. */
         LEFT_OUT
@@ -39,7 +37,7 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
     /**
      * What came of one step.
      *
-     * @param bid the one that it placed, asked for or withdrew. It is empty for a withdrawal from a lot that showed none
+     * @param bid the one that it placed, asked for or withdrew. It is empty for a withdrawal that found none
      * @param why for people, unless it is done
      */
     public record Row(Plan.Step step, Verdict verdict, Optional<OwnBid> bid, Optional<String> why) {
@@ -76,11 +74,11 @@ public record Outcome(AuctionInfo auction, List<Row> rows, Caveats caveats, Opti
         return rows.stream().flatMap(row -> row.bid().stream()).toList();
     }
 
-    /** How many rows had been given before. */
+    /** How many rows stood already. */
     public int repeats() {
         return (int) rows.stream()
                 .map(row -> row.step().action())
-                .filter(action -> action == Plan.Action.REPEAT || action == Plan.Action.PASS_OVER)
+                .filter(action -> action == Plan.Action.REPEAT)
                 .count();
     }
 }

@@ -66,18 +66,21 @@ final class OwnAuction {
         return recall(_ -> true);
     }
 
-    /** A row that any earlier book had is a repeat, and must not come back. So the next read and view show those of their lots. */
+    /** A row that an earlier book had may be stale. So the next read and view show those of their lots. */
     void expect(List<Wish> wishes) {
         List<String> lots = wishes.stream().map(Wish::lot).toList();
         var _ = recall(listing -> {
-            listing.words().skipping().readWhole(lots);
-            if (!listing.words().lacksPast()) {
+            Words words = listing.words();
+            words.skipping().readWhole(lots);
+            if (!words.lacksPast()) {
                 return false;
             }
-            View view = view();
-            return wishes.stream()
-                    .anyMatch(wish -> listing.mayHaveLeftOut(
-                            wish, view.marks(wish.lot(), wish.reference()), !listing.equals(store)));
+            References references = view().references();
+            return !listing.equals(store)
+                    || words.mayHaveChosenLines()
+                    || Rows.numbered(words.terms().orElseThrow(), wishes).stream()
+                            .anyMatch(wish ->
+                                    listing.mayHaveLeftOut(wish, references.marks(wish.lot(), wish.reference())));
         });
     }
 
@@ -143,8 +146,7 @@ final class OwnAuction {
                 funds(reading, Optional.of(id)),
                 timing,
                 unreadEarlier(view),
-                unreadExposure(),
-                trader.writeOnly);
+                unreadExposure());
     }
 
     /** Call {@link Stores#flush} first, outside the look, for the notes. */
@@ -175,7 +177,7 @@ final class OwnAuction {
         }
         view.uncommitted(_ -> moreAlerts.isEmpty()).ifPresent(notes::add);
         if (view.isOpen() && reading.shortfall().isEmpty()) {
-            unreadListing(view).ifPresent(notes::add);
+            view.unreadListing().ifPresent(notes::add);
         }
         Optional<String> doubt =
                 reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
@@ -221,18 +223,9 @@ final class OwnAuction {
     }
 
     private Optional<String> unreadEarlier(View view) {
-        return unreadListing(view)
+        return view.unreadListing()
                 .or(() -> Stream.concat(damage(view), stores(view).flatMap(it -> it.unreadable().stream()))
                         .findFirst());
-    }
-
-    private static Optional<String> unreadListing(View view) {
-        return view.listings().stream()
-                .filter(words -> !words.equals(view.present()) && !words.isComplete())
-                .findFirst()
-                .map(words ->
-                        "the cancelled listing %s could not be read, so the folder may lack the last word on a bid"
-                                .formatted(words.auction()));
     }
 
     private Stream<String> damage(View view) {

@@ -64,11 +64,12 @@ public record OwnBid(
             Optional<Money> amount,
             Optional<Integer> quantity,
             boolean failed,
-            Optional<Reason> reason) {}
+            Optional<Reason> reason,
+            Digest slot) {}
 
-    /** Names this bid, also after it has been replaced. */
+    /** Names its line. */
     public BidName name() {
-        return new BidName(slot.toString(), lot, "", "", Optional.empty());
+        return BidName.onLine(lot, line);
     }
 
     /** For people: acknowledged, won, refused: the auction has closed. */

@@ -1,6 +1,7 @@
 package gavel.client.trader;
 
 import gavel.protocol.Money;
+import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * What a request would do.
  *
- * @param steps one for each row of the request, in its order, but for rows that have a mistake
+ * @param steps in the request's order: one for each row that has no mistake, and for each bid that a book or a lot's withdrawal ends
  * @param mistakes with any, nothing is sent, whatever the consent
  * @param doubt why it may be out of date, if no quorum could be read
  * @param exposure under a credit limit, the most that the bids in this auction could be charged afterwards, if that is known
@@ -21,13 +22,11 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
         /** A replacement with the amount and deposit that the bid has. It is sealed again, and keeps its place in a tie. */
         KEEP,
         WITHDRAW,
-        /** It was given before and is still the last word, so it adds no bid. */
+        /** It stands already, so it is no new instruction. */
         REPEAT,
-        /** It was given before, and the bid has since been replaced or withdrawn. That stays so. */
-        PASS_OVER,
         /** A bid that waits is placed again. */
         CARRY,
-        /** Nothing is sent for it, as for a bid that is void or has changed since a preview. */
+        /** Nothing is sent for it, as for a bid that is void. */
         LEAVE_OUT
     }
 
@@ -35,11 +34,12 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
      * What is done about one bid.
      *
      * @param from the bid as it was when this was planned, if there was one
-     * @param latest the slot of the last word on its line then, for {@link Repricing#ifLatest}
+     * @param latest the slot of the last word on its line then, for {@link Consent#shown}
      * @param amount empty for a withdrawal, and for a bid whose amount cannot be read
      * @param beside the account's other bids on the lot that a new one would stand beside, ten at most
      * @param slips also those that have consent. One without it stops the request, unless the step is left out
      * @param whyLeftOut empty if the request itself left it out
+     * @param ranksAnew whether a book moves it unchanged from another line, which costs it its place in a tie
      */
     public record Step(
             Action action,
@@ -53,10 +53,44 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
             Money deposit,
             List<OwnBid> beside,
             List<Slip> slips,
-            Optional<String> whyLeftOut) {
-        /** Names this very bid, for the request that confirms a preview. */
+            Optional<String> whyLeftOut,
+            boolean ranksAnew) {
+        /** Names its line, for the request that confirms a preview. */
         public BidName name() {
-            return from.map(OwnBid::name).orElseGet(() -> BidName.onLine(lot, line));
+            return BidName.onLine(lot, line);
+        }
+
+        /** @param from the bid that it is about */
+        static Step on(
+                LineView line,
+                Action action,
+                Optional<Word> from,
+                String reference,
+                Optional<Ask> ask,
+                Money deposit,
+                List<Slip> slips) {
+            return new Step(
+                    action,
+                    line.id().lot(),
+                    line.id().line().toString(),
+                    reference,
+                    from.map(line::bid),
+                    line.top().map(top -> top.slot),
+                    ask.map(Ask::price),
+                    ask.flatMap(Ask::quantity),
+                    deposit,
+                    List.of(),
+                    slips,
+                    Optional.empty(),
+                    false);
+        }
+
+        static Step withdrawing(LineView line, String reference) {
+            return on(line, Action.WITHDRAW, line.shown(), reference, Optional.empty(), Money.ZERO, List.of());
+        }
+
+        LineId id() {
+            return new LineId(lot, Line.parse(line));
         }
 
         Optional<Ask> ask() {
@@ -76,20 +110,77 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
                     deposit,
                     beside,
                     slips,
-                    why);
+                    why,
+                    ranksAnew);
         }
 
         Step with(Slip slip) {
             List<Slip> all = Stream.concat(slips.stream(), Stream.of(slip)).toList();
             return new Step(
-                    action, lot, line, reference, from, latest, amount, quantity, deposit, beside, all, whyLeftOut);
+                    action,
+                    lot,
+                    line,
+                    reference,
+                    from,
+                    latest,
+                    amount,
+                    quantity,
+                    deposit,
+                    beside,
+                    all,
+                    whyLeftOut,
+                    ranksAnew);
         }
 
-        /** @param overrides whether the line has a bid that the new one puts out */
-        Step placedBeside(List<OwnBid> others, boolean overrides) {
-            Optional<OwnBid> old = from.filter(_ -> overrides);
+        Step placedBeside(List<OwnBid> others) {
             return new Step(
-                    action, lot, line, reference, old, latest, amount, quantity, deposit, others, slips, whyLeftOut);
+                    action,
+                    lot,
+                    line,
+                    reference,
+                    from,
+                    latest,
+                    amount,
+                    quantity,
+                    deposit,
+                    others,
+                    slips,
+                    whyLeftOut,
+                    ranksAnew);
+        }
+
+        Step about(OwnBid bid) {
+            return new Step(
+                    action,
+                    lot,
+                    line,
+                    reference,
+                    Optional.of(bid),
+                    latest,
+                    amount,
+                    quantity,
+                    deposit,
+                    beside,
+                    slips,
+                    whyLeftOut,
+                    ranksAnew);
+        }
+
+        Step rankingAnew() {
+            return new Step(
+                    action,
+                    lot,
+                    line,
+                    reference,
+                    from,
+                    latest,
+                    amount,
+                    quantity,
+                    deposit,
+                    beside,
+                    slips,
+                    whyLeftOut,
+                    true);
         }
 
         @Override

@@ -8,12 +8,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Finds what proves a bid's latest change in a listing, and never passes off an earlier one's receipt for it. */
 record Proofs(View view) {
     Optional<Word> bySlot(String which) {
-        Collection<Word> fitting = new Finder(view).withSlot("", which);
+        Collection<Word> fitting = new Finder(view).withSlot(which);
         return fitting.stream()
                 .filter(_ -> fitting.size() == 1)
                 .findFirst()
@@ -42,7 +41,7 @@ record Proofs(View view) {
     }
 
     private List<Word> line(BidName name, Survey.Reading reading) {
-        List<LineView> lines = new Finder(view).find(name, Set.of()).lines();
+        List<LineView> lines = new Finder(view).lines(name);
         if (lines.size() > 1) {
             throw new IllegalArgumentException(name.ambiguity(lines.size()));
         }

@@ -57,6 +57,10 @@ public record Repricing(
         return new Repricing(bid, amount, Optional.of(megawatts), deposit, ifLatest, delivery);
     }
 
+    Ask ask() {
+        return new Ask(amount, quantity);
+    }
+
     @Override
     public String toString() {
         return "a new amount for the bid with " + bid.describe();

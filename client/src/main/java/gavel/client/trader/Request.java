@@ -4,7 +4,7 @@ import java.util.List;
 
 /** One command of a trader. {@link Bids#plan} shows what it would do, and {@link Bids#send} does it. */
 public sealed interface Request {
-    /** New bids. One that was given before is not placed twice. */
+    /** New bids. One that stands already is not placed twice. */
     record Place(List<Wish> wishes) implements Request {}
 
     /** Makes the account's bids equal to these, all or nothing. An empty book withdraws every bid. */
@@ -15,7 +15,7 @@ public sealed interface Request {
     record Withdraw(List<BidName> names) implements Request {}
 
     /**
-     * Places the last word on each bid again, after a postponement.
+     * Places the bids that wait since a postponement, on the lines that have nothing in the new listing.
      *
      * @param without bids to leave out. They go on waiting
      */

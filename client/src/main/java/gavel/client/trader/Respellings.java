@@ -17,18 +17,20 @@ final class Respellings {
     /** The mistake of a row whose reference is new to its lot, which has had the same number in another form. */
     static Optional<String> mistake(View view, Wish wish) {
         Matcher number = WHOLE_NUMBER.matcher(wish.reference());
-        if (!number.matches()
-                || view.wordsOn(wish.lot()).findAny().isEmpty()
-                || !view.named(wish.lot(), wish.reference()).isEmpty()) {
+        if (!number.matches() || hasHad(view, wish.lot(), wish.reference())) {
             return Optional.empty();
         }
         return forms(number.group(1))
-                .filter(form -> !view.named(wish.lot(), form).isEmpty())
+                .filter(form -> hasHad(view, wish.lot(), form))
                 .findFirst()
                 .map(form -> wish.mistake(
                         "reference",
                         "a bid on this lot was given as %s, and %s may be the same: write it as before, or give a new bid another number"
                                 .formatted(Texts.quote(form), Texts.quote(wish.reference()))));
+    }
+
+    private static boolean hasHad(View view, String lot, String reference) {
+        return view.references().bidsWith(lot, reference).findAny().isPresent();
     }
 
     /** Another folder's references are known only by their hashes, so each form has to be tried. */

@@ -11,7 +11,6 @@ import java.util.Optional;
  * @param deposit the account's flat one
  * @param unreadEarlier why a waiting bid may have a later word that is not known, if it may
  * @param unreadExposure why less may be free than the funds say, if it may
- * @param writeOnly whether nothing in an entry may let the key's holder test a guess of its amount
  */
 record Setting(
         View view,
@@ -22,5 +21,8 @@ record Setting(
         Timing timing,
 
         Optional<String> unreadEarlier,
-        Optional<String> unreadExposure,
-        boolean writeOnly) {}
+        Optional<String> unreadExposure) {
+    Setting with(View other) {
+        return new Setting(other, terms, secrets, deposit, funds, timing, unreadEarlier, unreadExposure);
+    }
+}

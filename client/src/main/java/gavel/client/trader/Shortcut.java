@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.io.UncheckedIOException;
@@ -27,7 +26,7 @@ final class Shortcut {
     private final Journal cache;
     private List<Fact> recent = new ArrayList<>();
 
-    /** Hashes of the lot and amount of each bid that has been left out: with its name and with its line, or alone if it has no mark. */
+    /** Hashes of the lot and amount of each bid that has been left out: with its mark, and with its line. */
     private SlotPrefixes said = SlotPrefixes.NONE;
 
     Shortcut(Path path, Journal outbox, Journal cache) {
@@ -65,16 +64,13 @@ final class Shortcut {
     /**
      * Validators can time a recall, so an equal amount must not be enough.
      *
-     * @param names those that its reference can have
-     * @param mayBeVoid whether the rows may be, and then stand in the way of their words on any line
+     * @param wish with its line, unless its reference decides that
+     * @param names the marks that its reference can have
      */
-    boolean mayHaveLeftOut(Wish wish, Set<Long> names, boolean mayBeVoid) {
+    boolean mayHaveLeftOut(Wish wish, Set<Long> names) {
         long words = hash(wish.lot(), wish.ask());
-        boolean byName = names.stream().anyMatch(name -> said.has(with(words, name)));
-        boolean byLine = !wish.line().isEmpty() && said.has(with(words, Line.parse(wish.line())));
-        return said.has(words)
-                || (byName && (wish.line().isEmpty() || byLine || mayBeVoid))
-                || (byLine && wish.isNamedByLine());
+        return (wish.line().isEmpty() || said.has(with(words, Line.parse(wish.line()))))
+                && (wish.reference().isEmpty() || names.stream().anyMatch(name -> said.has(with(words, name))));
     }
 
     /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
@@ -114,12 +110,7 @@ final class Shortcut {
 
     private static LongStream hashes(Entries row, String lot, Ask ask) {
         long words = hash(lot, ask);
-        long mark = row.mark(0);
-        return mark == Entries.NO_MARK
-                ? LongStream.of(words)
-                : LongStream.of(
-                        with(words, KeySecrets.isOfAReference(mark) ? mark : Entries.NO_MARK),
-                        with(words, row.line(0, Digest.ZERO)));
+        return LongStream.of(with(words, row.mark(0)), with(words, row.line(0, Digest.ZERO)));
     }
 
     private static long with(long hash, long name) {

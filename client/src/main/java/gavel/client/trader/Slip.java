@@ -12,9 +12,13 @@ public record Slip(Kind kind, String id, String message) {
         RANGE,
         /** A deposit so near its amount that it gives the amount away. */
         DEPOSIT,
-        /** A new bid on a lot where the account has one. */
+        /** A new bid beside another on its lot. */
         FURTHER,
-        /** A bid is placed although the account's earlier instructions could not all be read. */
+        /** A bid is placed although its exposure elsewhere, or a cancelled listing of its auction, could not be read. */
         UNREAD
+    }
+
+    static Slip about(Kind kind, String subject, String message) {
+        return new Slip(kind, kind + " " + subject, message);
     }
 }

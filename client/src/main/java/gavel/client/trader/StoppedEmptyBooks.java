@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 record StoppedEmptyBooks(OwnAuction auction) {
     static boolean isMemberOfOne(Word word) {
-        return word.isWithdrawal() && word.mark == Word.GUARD && word.entry.memberIndex(0) == 0;
+        return word.isWithdrawal() && word.mark == Word.FILLER && word.entry.memberIndex(0) == 0;
     }
 
     /** The commit of the latest that validators have taken, if it would end every known bid. */
@@ -38,7 +38,7 @@ record StoppedEmptyBooks(OwnAuction auction) {
 
     private static List<Word> latestFirst(View view) {
         long latestBid = view.lines()
-                .filter(LineView::isLive)
+                .filter(line -> line.liveBid().isPresent())
                 .flatMap(line -> line.all().stream().filter(word -> !word.isWithdrawal()))
                 .mapToLong(bid -> bid.precedence.revision())
                 .max()

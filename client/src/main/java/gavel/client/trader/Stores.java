@@ -142,9 +142,9 @@ final class Stores {
             }
         }
 
-        /** Whether only a {@link #recall} can tell that the bid is no repeat. Only inside a look. */
-        boolean mayHaveLeftOut(Wish wish, Set<Long> names, boolean mayBeVoid) {
-            return shortcut.mayHaveLeftOut(wish, names, mayBeVoid);
+        /** Whether only a {@link #recall} can tell that the bid is not stale. Only inside a look. */
+        boolean mayHaveLeftOut(Wish wish, Set<Long> names) {
+            return shortcut.mayHaveLeftOut(wish, names);
         }
 
         /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. Returns whether that was worth it. */

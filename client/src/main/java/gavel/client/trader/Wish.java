@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * @param quantity whole MW. A bid has one just if its lot is divisible
  * @param deposit empty for the lot's listed deposit, or else the account's flat one
  * @param reference the trader's own note, which never leaves its machine. It may be empty
- * @param line the number of the line that it is to take. If it is empty, the library chooses
+ * @param line the line that it is to take. If it is empty, a divisible lot goes by the reference, and otherwise the lot's rows are numbered in order
  * @param row where it is in its file, for error messages
  * @param delivery by column, what a saved list says that the lot delivers. It must be so
  */
@@ -102,10 +102,6 @@ public record Wish(
         return new Ask(amount, quantity);
     }
 
-    String sharesLine() {
-        return mistake("line", "another row has line " + line + " of this lot");
-    }
-
     /** Says where a mistake in this bid is. */
     public String mistake(String column, String problem) {
         return row.map(number -> "row " + number + ", column " + column).orElse("lot " + lot) + ": " + problem;
@@ -147,9 +143,5 @@ public record Wish(
                     + ", and this would place it: delete the row, or empty this cell");
         }
         return state;
-    }
-
-    boolean isNamedByLine() {
-        return !line.isEmpty() && reference.isEmpty();
     }
 }

@@ -19,8 +19,8 @@ import java.util.Optional;
 
 /** One entry of the account, and what is known of it. What is known only grows. It is guarded as its {@link Words} are. */
 final class Word {
-    /** The mark of a {@link Planner#guard guard}. */
-    static final long GUARD = -1;
+    /** The mark of an empty book's one member, and of any withdrawal that earlier releases sent only to keep line 1 free. */
+    static final long FILLER = -1;
 
     final Words listing;
     final Digest slot;
@@ -53,7 +53,8 @@ final class Word {
     /** Present in a member of a set, once it is no longer {@link Sets staged}. */
     private Optional<Word> commit = Optional.empty();
 
-    private Optional<Word> source = Optional.empty();
+    /** Whether it is what {@link #asEnding} gave. */
+    private boolean isEnding;
 
     Word(Words listing, Entries entry, LineId id, Precedence precedence, long mark) {
         this.listing = listing;
@@ -69,7 +70,7 @@ final class Word {
     /** Stands for it, as it is known now, on another line where it has ended a bid. It is a withdrawal with this date there. */
     Word asEnding(Precedence date) {
         Word ending = new Word(listing, entry, id, new Precedence(date.revision(), date.tag(), true, slot), mark);
-        ending.source = Optional.of(this);
+        ending.isEnding = true;
         ending.reference = reference;
         ending.sealed = sealed;
         ending.receipt = receipt;
@@ -78,11 +79,6 @@ final class Word {
         ending.excluded = excluded;
         ending.commit = commit;
         return ending;
-    }
-
-    /** Itself, unless it is what {@link #asEnding} gave. */
-    Word source() {
-        return source.orElse(this);
     }
 
     static Entries bytes(List<Word> words) {
@@ -100,7 +96,7 @@ final class Word {
     }
 
     boolean endsOnlyItsBid() {
-        return source.isPresent() || isByMark();
+        return isEnding || isByMark();
     }
 
     /** Whether an entry that has yet to arrive can make it lapse. */
@@ -147,17 +143,8 @@ final class Word {
         return sealed.isPresent();
     }
 
-    /** Whether this folder has had it on its line from the start. A book of its own may have been committed unseen. */
-    boolean wasSeenWhenSealed() {
-        return isOwn() && !isInSet();
-    }
-
     Origin origin() {
         return sealed.map(Fact.Sealed::origin).orElse(Origin.ELSEWHERE);
-    }
-
-    boolean isUntimed() {
-        return false;
     }
 
     /** Whether a revocation, a suspension or the withdrawal of its lot has put it out of its listing. */
@@ -206,7 +193,7 @@ final class Word {
     }
 
     Optional<Status> status() {
-        return revealed.filter(_ -> source.isEmpty()).map(it -> it.row().status());
+        return revealed.filter(_ -> !isEnding).map(it -> it.row().status());
     }
 
     /** It names this entry, also where the receipt is that of its book. */
@@ -215,29 +202,14 @@ final class Word {
                 .or(() -> revealed.flatMap(Fact.Revealed::proof).map(proof -> new RowProofFile(slot, proof)));
     }
 
-    /** Whether this folder sealed both for one instruction of its own. */
-    boolean hasOriginOf(Word other) {
-        return !origin().equals(Origin.ELSEWHERE)
-                && origin().given().equals(other.origin().given());
-    }
-
     /** Whether its bid has a reference, though only another folder may have the text. */
     boolean isNamed() {
-        return mark != GUARD && KeySecrets.isOfAReference(mark);
-    }
-
-    boolean hasUnnamedMark() {
-        return sealedMark != Entries.NO_MARK && !KeySecrets.isOfAReference(sealedMark);
+        return mark != FILLER && KeySecrets.isOfAReference(mark);
     }
 
     /** The mark of its reference. All bids that have none share that of the empty text. */
     long name() {
         return isNamed() ? mark : Entries.NO_MARK;
-    }
-
-    /** Whether both are known to have one amount and reference. */
-    boolean hasWordsOf(Word other) {
-        return amount.isPresent() && amount.equals(other.amount) && name() == other.name();
     }
 
     boolean saysTheSame(Word other) {

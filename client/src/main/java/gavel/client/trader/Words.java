@@ -4,6 +4,7 @@ import gavel.client.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Reason;
@@ -54,6 +55,7 @@ final class Words {
     private Optional<Fact.Read> lastRead = Optional.empty();
     private final Set<TimeBounds> readTimes = new LinkedHashSet<>();
     private int completeAt = -1;
+    private Edition rules = Edition.NEWEST;
     private boolean old;
     private boolean hasRows;
 
@@ -96,6 +98,7 @@ final class Words {
 
     /** Takes note of its rules, and of the lots that the exchange has withdrawn. The {@link Catalogue} is what stores them. */
     Words after(AuctionInfo info) {
+        rules = info.rules();
         if (lines.hasMarks() != LotHistory.hasMarks(info.rules())) {
             lines.setHasMarks(LotHistory.hasMarks(info.rules()));
             holdings.touchAll();
@@ -261,6 +264,18 @@ final class Words {
     /** Those that were found while the folder lacked their key. */
     Collection<Word> lackedKey() {
         return lackedKey;
+    }
+
+    /** The entries whose slots begin with these hex digits. */
+    Stream<Word> startingWith(String digits) {
+        return digits.length() == 2 * Digest.SIZE
+                ? in(Digest.fromHex(digits)).stream()
+                : all().stream().filter(word -> word.slot.toString().startsWith(digits));
+    }
+
+    /** Whether it was listed before 6.0.0, whose clients chose a row's line by what else they knew. */
+    boolean mayHaveChosenLines() {
+        return !rules.has(Edition.V6);
     }
 
     Optional<Word> in(Digest slot) {

@@ -4,35 +4,24 @@ import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
-import static gavel.client.trader.PaperAuction.verdicts;
+import static gavel.client.trader.PaperAuction.step;
 import static gavel.client.trader.PaperAuction.wish;
-import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
-import gavel.client.trader.Plan.Action;
-import gavel.client.trader.Plan.Step;
-import gavel.protocol.Edition;
-import gavel.protocol.Listing;
-import gavel.protocol.bid.Line;
+import gavel.crypto.sign.SigningKey;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Ties;
-import gavel.wire.Digest;
-import java.math.BigInteger;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What validators are sent does not change with the amounts, and a write-only amount stays so. */
 class BlindToAmountsTest {
@@ -46,32 +35,13 @@ class BlindToAmountsTest {
     private final Machine main = auction.machine();
 
     @Test
-    void aStoredChangeIsCarriedOverWhateverTheNewStandardDeposit() {
+    void anUnconfirmedChangeIsCarriedOverWhateverTheNewStandardDeposit() {
         assertAlike(250, 350, (paper, desk, secret) -> {
             desk.send(place("south", 100));
-            desk.send(Way.OUTAGE, replace("south", secret));
+            desk.send(Way.UNSENT, replace("south", secret));
             paper.postpone(300, "south");
-            paper.machine().send(again());
-            desk.resend();
+            desk.send(again());
             assertThat(paper.standing()).containsExactly("south " + secret);
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aStoredChangeFollowsAnUnseenLowerDepositJustIfTheRestIsSpent(boolean spent) {
-        assertAlike(199, 201, (paper, desk, secret) -> {
-            paper.funds = money(spent ? 700 : 1_000);
-            desk.send(place("south", 100));
-            Repricing lower = new Repricing(BidName.of("south"), money(110), Optional.of(money(200)));
-            paper.machine().send(new Request.Replace(List.of(lower)));
-            paper.machine().send(place("east", 70));
-            desk.send(Way.OUTAGE, replace("south", secret));
-            desk.resend();
-            OwnBid bid = desk.bids().getFirst();
-            assertThat(bid.amount()).contains(money(secret));
-            assertThat(bid.deposit()).isEqualTo(money(spent ? 200 : 500));
-            assertThat(bid.remark().isPresent()).isEqualTo(spent && secret > 200);
         });
     }
 
@@ -99,15 +69,6 @@ class BlindToAmountsTest {
     }
 
     @Test
-    void aFurtherBidsGuardsDoNotShowWhetherItsPriceChanged() {
-        assertAlike(100, 101, (_, desk, secret) -> {
-            desk.send(place(wish("south", 100, "a")), Slip.Kind.FURTHER);
-            desk.send(replace("a", secret));
-            desk.send(replace("a", 50));
-        });
-    }
-
-    @Test
     void aBookUsesTheSameLinesWhicheverStepIsUnchanged() {
         for (long unchanged : List.of(40L, 30L, 20L)) {
             assertAlike(unchanged, 35, (_, desk, secret) -> {
@@ -117,45 +78,8 @@ class BlindToAmountsTest {
         }
     }
 
-    /** Equal steps could not keep to such a rule, and so would show. */
-    @ParameterizedTest
-    @EnumSource(names = {"V4", "V5"})
-    void theFirstOfALotsStepsDoesNotAlwaysHaveItsLowestLine(Edition rules) {
-        assertThat(LongStream.range(1, 13).mapToObj(tens -> linesOfACurveFrom(tens, rules)))
-                .anyMatch(lines -> !lines.getFirst().equals(Collections.min(lines)));
-    }
-
-    private static List<Line> linesOfACurveFrom(long tens, Edition rules) {
-        PaperAuction paper = new PaperAuction(rules);
-        List<Wish> steps = LongStream.range(10 * tens, 10 * tens + 10)
-                .mapToObj(price -> wish("south", price, ""))
-                .toList();
-        return paper.machine().plan(new Request.Place(steps), Consent.of(Slip.Kind.FURTHER)).drafts().stream()
-                .map(draft -> draft.id().line())
-                .toList();
-    }
-
     @Test
-    void underTheOldRulesTooANewBidDoesNotTakeTheLineOfAVoidOneWithItsPrice() {
-        PaperAuction paper = new PaperAuction(Edition.V4);
-        Machine desk = paper.machine();
-        Line before = lineOfAFurtherBid(desk);
-        desk.send(place("south", 100), Slip.Kind.FURTHER);
-        paper.postpone(500, "north");
-        paper.postpone();
-        assertThat(lineOfAFurtherBid(desk)).isNotEqualTo(before);
-    }
-
-    private static Line lineOfAFurtherBid(Machine desk) {
-        return desk.plan(place("south", 100), Consent.of(Slip.Kind.FURTHER))
-                .drafts()
-                .getFirst()
-                .id()
-                .line();
-    }
-
-    @Test
-    void theOrderOfDepositsDoesNotShowWhichRowLeads() {
+    void theOrderOfDepositsDoesNotShowWhichRowIsCheapest() {
         for (long secret = 11; secret < 20; secret++) {
             assertAlike(
                     10,
@@ -167,83 +91,25 @@ class BlindToAmountsTest {
     }
 
     @Test
-    void theOldSlotOfAWithdrawnStepDoesNotShowWhetherABookHadChangedItsPrice() {
-        assertAlike(30, 31, (_, desk, secret) -> {
-            desk.send(book(30, 20));
-            String slot = desk.bids().getFirst().slot().toString();
-            desk.send(book(secret, 21));
-            desk.send(new Request.Withdraw(List.of(BidName.onLine("south", "1"), BidName.onLine("south", "2"))));
-            assertThat(verdicts(desk.send(withdraw(slot))))
-                    .containsExactly(secret == 30 ? Outcome.Verdict.DONE : Outcome.Verdict.PASSED_OVER);
-        });
-    }
-
-    /** A request that a slow read has stopped is planned again, unless other amounts would have gone before that read. */
-    @Test
-    void aPlanKnowsWhenOnlyAnEqualAmountHasStoppedIt() {
-        main.send(book(30, 20));
-        String slot = main.bids().getFirst().slot().toString();
-        main.send(book(31, 21));
-        main.send(place("east", 40));
-
-        assertThat(List.of(
-                        place(wish("east", 40, "").onLine("2")),
-                        new Request.Withdraw(
-                                List.of(BidName.of("east", "").asking(Optional.of(money(41)), Optional.empty()))),
-                        withdraw(slot)))
-                .map(request -> main.plan(request, Consent.NONE))
-                .allMatch(plan -> !plan.isClean() && plan.onlyAmountsStopIt());
-        assertThat(main.plan(withdraw("unknown"), Consent.NONE).onlyAmountsStopIt())
-                .isFalse();
-    }
-
-    @Test
-    void orAnExposureInAnotherAuction() {
-        Words other = new Words(Digest.ZERO, 0);
-        other.apply(new Fact.Listed(new Listing("other", 1, LIMIT, List.of(Listing.Lot.named("west")))));
-        Funds spent = new Funds(money(1), BigInteger.valueOf(100), false, List.of(new UncommittedBooks(other)));
-
-        Planner.Planned plan = Planner.plan(
-                with(main.setting(Way.CONFIRMED), spent, Optional.empty()), place("south", 50), Consent.NONE);
-
-        assertThat(plan.mistakes()).hasSize(1);
-        assertThat(plan.onlyAmountsStopIt()).isTrue();
-    }
-
-    @Test
-    void orARiseBesideAnExposureThatIsNotKnown() {
+    void onlyARiseStopsForAnExposureThatIsNotKnown() {
         auction.market = LIMIT;
         auction.postpone();
         main.send(place("south", 100));
         Setting known = main.setting(Way.CONFIRMED);
-        Setting unknown = with(known, known.funds(), Optional.of("it lacks a key"));
+        Setting unknown = new Setting(
+                known.view(),
+                known.terms(),
+                known.secrets(),
+                known.deposit(),
+                known.funds(),
+                known.timing(),
+                Optional.empty(),
+                Optional.of("it lacks a key"));
 
         assertThat(Planner.plan(unknown, replace("south", 99), Consent.NONE).isClean())
                 .isTrue();
         Planner.Planned rise = Planner.plan(unknown, replace("south", 101), Consent.NONE);
         assertThat(rise.unallowed()).hasSize(1);
-        assertThat(rise.onlyAmountsStopIt()).isTrue();
-    }
-
-    private static Setting with(Setting it, Funds funds, Optional<String> unreadExposure) {
-        return new Setting(
-                it.view(),
-                it.terms(),
-                it.secrets(),
-                it.deposit(),
-                funds,
-                it.timing(),
-                it.unreadEarlier(),
-                unreadExposure,
-                it.writeOnly());
-    }
-
-    @Test
-    void aNewFirstStepStillCostsTheOthersNoRank() {
-        main.send(book(30, 20));
-        assertThat(main.plan(book(40, 30, 20), Consent.NONE).steps())
-                .extracting(Step::action)
-                .containsExactly(Action.PLACE, Action.KEEP, Action.KEEP);
     }
 
     @Test
@@ -269,59 +135,55 @@ class BlindToAmountsTest {
         }
     }
 
-    @Test
-    void aWriteOnlyChangeStaysSoWhenAnOrdinaryProcessDatesIt() {
-        main.send(place(wish("south", 100, "a"), wish("east", 100, "b")));
-        auction.machine()
-                .send(new Request.Book(
-                        List.of(wish("south", 90, "a"), wish("east", 90, "b").onLine("2"))));
-        main.writeOnly = true;
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.send(Way.OUTAGE, replace("b", 50));
-        main.writeOnly = false;
-        main.resend();
-        assertThat(auction.machine().list()).contains("south ? acknowledged", "east ? acknowledged");
-    }
-
     private static Request book(long... euros) {
         return new Request.Book(
                 LongStream.of(euros).mapToObj(it -> wish("south", it, "")).toList());
     }
 
-    private static void assertAlike(long one, long other, Day day) {
-        assertThat(headers(day, one)).isNotEmpty().isEqualTo(headers(day, other));
-    }
-
-    /** In the order of arrival. A line that is a hash goes by when it first appeared. */
-    private static List<String> headers(Day day, long secret) {
-        PaperAuction paper = new PaperAuction();
-        day.play(paper, paper.machine(), secret);
-        Collection<Word> words =
-                paper.machine().setting(Way.CONFIRMED).view().present().all();
-        List<Line> lines = words.stream().map(word -> word.id.line()).toList();
-        return words.stream()
-                .map(word -> "%s, line %s, deposit %s, revision %d"
-                        .formatted(
-                                word.id.lot(),
-                                word.id.line().number().isPresent()
-                                        ? word.id.line()
-                                        : "#" + lines.indexOf(word.id.line()),
-                                word.deposit,
-                                word.precedence.revision()))
-                .toList();
+    @Test
+    void aNamedStepsLineAndMarkDoNotShowWhetherItsPriceRecurs() {
+        assertAlike(30, 31, (paper, desk, secret) -> {
+            desk.send(place(step(30, "base"), step(20, "")));
+            paper.postpone();
+            desk.send(place(step(secret, "base"), step(secret - 10, "")));
+        });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "unnamed steps fill the first lines, and a step that moves to another line loses its rank in a tie",
-            withExceptions = AssertionError.class)
-    void aDroppedStepCostsTheOthersNoRank() {
-        for (long kept : List.of(40L, 30L)) {
-            Machine desk = new PaperAuction().machine();
-            desk.send(book(40, 30));
-            assertThat(desk.plan(book(kept), Consent.NONE).steps())
-                    .extracting(Step::action)
-                    .contains(Action.KEEP);
-        }
+    void norDoesANewBidShowThatItHasAVoidOnesPrice() {
+        assertAlike(100, 101, (paper, desk, secret) -> {
+            desk.send(place("south", 100));
+            paper.postpone(500, "north");
+            paper.postpone();
+            desk.send(place("south", secret));
+        });
+    }
+
+    @Test
+    void aBookThatIsSortedByPriceDoesNotShowWhichNamedStepIsDearer() {
+        assertAlike(
+                10,
+                30,
+                (_, desk, secret) -> desk.send(new Request.Book(Stream.of(step(secret, "a"), step(20, "b"))
+                        .sorted(Comparator.comparing(Wish::amount))
+                        .toList())));
+    }
+
+    /** Both days have one key, so the lines and marks themselves must be equal. */
+    private static void assertAlike(long one, long other, Day day) {
+        SigningKey key = new PaperAuction().key;
+        assertThat(headers(day, key, one)).isNotEmpty().isEqualTo(headers(day, key, other));
+    }
+
+    /** In the order of arrival. */
+    private static List<String> headers(Day day, SigningKey key, long secret) {
+        PaperAuction paper = new PaperAuction();
+        paper.key = key;
+        day.play(paper, paper.machine(), secret);
+        return paper.machine().setting(Way.CONFIRMED).view().listings().stream()
+                .flatMap(listing -> listing.all().stream())
+                .map(word -> "%s, mark %x, deposit %s, revision %d, %s"
+                        .formatted(word.id, word.sealedMark, word.deposit, word.precedence.revision(), word.scope()))
+                .toList();
     }
 }

@@ -43,13 +43,13 @@ class OrderTest {
     void aShortSleepOverridesNothingThatWasSaidMeanwhile() {
         other.send(replace("a", 50));
         main.slept = Duration.ofSeconds(2);
-        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("cannot be told");
+        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("too shortly before to tell");
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
     @Test
     void norDoesItSweepAnotherLine() {
-        other.send(place(wish("north", 50, "b")), Slip.Kind.FURTHER);
+        other.send(place(wish("north", 50, "b").onLine("2")));
         main.slept = Duration.ofSeconds(2);
         assertThatThrownBy(() -> main.send(new Request.Withdraw(List.of(BidName.of("north")))))
                 .isInstanceOf(NothingSent.class);
@@ -60,7 +60,7 @@ class OrderTest {
     void norDoesACallThatLayInASocket() {
         other.send(replace("a", 50));
         main.heldUp = Duration.ofSeconds(2);
-        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("cannot be told");
+        assertThatThrownBy(() -> main.send(replace("a", 190))).hasMessageContaining("too shortly before to tell");
     }
 
     @Test
@@ -78,113 +78,8 @@ class OrderTest {
     void slowAnswersCallNoEarlierWordALaterOne() {
         other.send(replace("a", 190));
         main.answersTake = Duration.ofMillis(1500);
-        assertThatThrownBy(() -> main.send(replace("a", 50))).hasMessageContaining("cannot be told");
+        assertThatThrownBy(() -> main.send(replace("a", 50))).hasMessageContaining("too shortly before to tell");
         main.send(replace("a", 50));
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aClockThatGainedBeforeAStoredWordLiftsItOverNoLaterOne(boolean sweeps) {
-        main.gained = Duration.ofSeconds(10);
-        main.send(Way.OUTAGE, sweeps ? withdraw("north") : replace("a", 190));
-        other.send(replace("a", 50));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoClocksThatBothStoodStillAfterIt(boolean restarted) {
-        main.restarted = restarted;
-        main.send(Way.OUTAGE, replace("a", 190));
-        other.send(replace("a", 50));
-        auction.pass(Duration.ofMinutes(1));
-        main.gained = Duration.ofMinutes(-1);
-        main.resend();
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
-    void aWordWhoseClockStrayedOverridesWhatIsSurelyEarlierAndStaysUnconfirmed() {
-        other.send(replace("a", 190));
-        main.gained = Duration.ofSeconds(10);
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(main.list()).containsExactly("north 50 unconfirmed");
-    }
-
-    @Test
-    void aFolderThatLastReadADayAgoOverridesAWordOfSecondsBefore() {
-        auction.pass(Duration.ofDays(1));
-        other.send(replace("a", 190));
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.resend();
-        assertThat(main.list()).containsExactly("north 50 acknowledged");
-    }
-
-    @Test
-    void soDoesItsWithdrawalOfTheLot() {
-        auction.pass(Duration.ofDays(1));
-        other.send(place(wish("north", 190, "b")), Slip.Kind.FURTHER);
-        main.send(Way.OUTAGE, withdraw("north"));
-        main.resend();
-        assertThat(auction.standing()).isEmpty();
-    }
-
-    @Test
-    void aChangeAfterARestartIsCountedBackFromTheNextRead() {
-        other.send(replace("a", 190));
-        main.restarted = true;
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
-    void aSlowReadConfirmsNoStoredWordAndAQuickOneDoes() {
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.answersTake = Duration.ofSeconds(3);
-        main.resend();
-        assertThat(main.list()).containsExactly("north 50 unconfirmed");
-        main.answersTake = Duration.ZERO;
-        main.resend();
-        assertThat(main.list()).containsExactly("north 50 acknowledged");
-    }
-
-    @Test
-    void aClockThatIsSetAfterAStoredWordDoesNotUndateIt() {
-        other.send(replace("a", 190));
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.aheadNs = Duration.ofHours(1).toNanos();
-        main.resend();
-        assertThat(main.list()).containsExactly("north 50 acknowledged");
-    }
-
-    @Test
-    void aClockThatIsPutRightOnWakingLiftsAStoredWordOverNoLaterOne() {
-        main.gained = Duration.ofSeconds(10);
-        main.send(Way.OUTAGE, replace("a", 190));
-        other.send(replace("a", 50));
-        auction.pass(Duration.ofMinutes(1));
-        main.gained = main.gained.minusMinutes(1);
-        main.aheadNs = -main.gained.toNanos();
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
-        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
-    }
-
-    @Test
-    void aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne() {
-        main.slew(Duration.ofSeconds(10));
-        main.send(Way.OUTAGE, replace("a", 190));
-        other.send(replace("a", 50));
-        auction.pass(Duration.ofMinutes(2));
-        main.slew(Duration.ofSeconds(-10));
-        main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
@@ -195,13 +90,22 @@ class OrderTest {
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
-    @Test
-    void aSlewThatMakesUpForAPauseConfirmsNoWordWithAnEarlyDate() {
-        main.gained = Duration.ofSeconds(-10);
-        main.send(Way.OUTAGE, replace("a", 50));
-        auction.pass(Duration.ofMinutes(2));
-        main.slew(Duration.ofSeconds(10));
+    @ParameterizedTest
+    @ValueSource(ints = {-60, -10, 10, 60})
+    void aResentChangeKeepsItsPlaceWhateverTheClocksDo(int seconds) {
+        other.send(Way.HELD, replace("a", 300));
+        main.gained = Duration.ofSeconds(seconds);
+        main.send(Way.UNSENT, replace("a", 190));
+        main.gained = Duration.ZERO;
         main.resend();
-        assertThat(main.list()).containsExactly("north 50 unconfirmed");
+        auction.arrive();
+        assertThat(auction.standing()).containsExactly("north 190");
+
+        main.gained = Duration.ofSeconds(seconds);
+        main.send(Way.UNSENT, withdraw("north"));
+        other.send(replace("a", 50));
+        main.gained = Duration.ZERO;
+        main.resend();
+        assertThat(auction.standing()).containsExactly("north 50");
     }
 }

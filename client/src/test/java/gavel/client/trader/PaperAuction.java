@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
 import gavel.client.TimeBounds;
@@ -12,7 +14,6 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.LotHistory;
@@ -27,6 +28,7 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Product;
 import gavel.protocol.quorum.Certificate;
 import gavel.wire.Digest;
 import gavel.wire.MerkleTree;
@@ -51,7 +53,8 @@ import java.util.stream.Stream;
 
 /**
  * One account's auction with no cluster and no disk: real entries, planned and judged by the real code, and a list in place
- * of the validators. The lots are north, south and east, with a deposit of 500, and north has a range of 10 to 400.
+ * of the validators. The lots are north, south, east and hour, with a deposit of 500. North has a range of 10 to 400, and hour is sold
+ * by the megawatt.
  */
 final class PaperAuction {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -62,14 +65,12 @@ final class PaperAuction {
         CONFIRMED,
         /** A validator has them, and no read shows them until they {@link #arrive}. */
         HELD,
-        /** The first read comes too late, and all else goes well. */
+        /** A direct request goes before its read, and all else goes well. */
         UNREAD,
-        /** The validators give their time, and then nothing is read or sent. */
-        ONLY_TIME,
-        /** They are taken, and no read succeeds. */
-        NEVER_READ,
-        /** Nothing is read, and nothing is sent. */
-        OUTAGE
+        /** They are taken, and no read follows. */
+        UNCHECKED,
+        /** An outage begins once they are sealed. */
+        UNSENT
     }
 
     record Sent(Digest auction, Entries entry) {}
@@ -84,7 +85,6 @@ final class PaperAuction {
     private final Map<Digest, List<VerifyingKey>> voided = new HashMap<>();
     private long timeNs = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
 
-    private long closeNs = Long.MAX_VALUE;
     private int machines;
 
     /** Of the listings from now on. */
@@ -106,30 +106,26 @@ final class PaperAuction {
     }
 
     void postpone() {
-        postpone(500, "north", "south", "east");
+        postpone(500, "north", "south", "east", "hour");
     }
 
     void postpone(long deposit, String... lots) {
+        Optional<Money> standard = Optional.of(money(deposit)).filter(_ -> market.collateral() == Collateral.DEPOSIT);
         listings.add(new Listing(
                 "day",
                 timeNs + listings.size(),
                 market,
-                Stream.of(lots)
-                        .map(lot -> lot.equals("north")
-                                ? new Listing.Lot(
-                                        lot,
-                                        Optional.of(money(deposit))
-                                                .filter(_ -> market.collateral() == Collateral.DEPOSIT),
-                                        money(10),
-                                        money(400))
-                                : new Listing.Lot(
-                                        lot,
-                                        Optional.of(money(deposit))
-                                                .filter(_ -> market.collateral() == Collateral.DEPOSIT),
-                                        Money.ZERO,
-                                        Money.MAX))
-                        .toList()));
+                Stream.of(lots).map(lot -> lot(lot, standard)).toList()));
         rulesOf.put(listings.getLast(), rules);
+    }
+
+    private static Listing.Lot lot(String name, Optional<Money> deposit) {
+        Listing.Lot lot = name.equals("north")
+                ? new Listing.Lot(name, deposit, money(10), money(400))
+                : new Listing.Lot(name, deposit, Money.ZERO, Money.MAX);
+        return name.equals("hour")
+                ? lot.with(new Product(Optional.of(100), 60, Optional.empty(), Optional.empty(), Optional.empty()))
+                : lot;
     }
 
     /** A planned change, which only later listings take. */
@@ -140,11 +136,6 @@ final class PaperAuction {
     void revokeKey() {
         voided.computeIfAbsent(id(), _ -> new ArrayList<>()).add(key.verifyingKey());
         changeKey();
-    }
-
-    /** The next request comes a second before the close. */
-    void lastCall() {
-        closeNs = timeNs + 2_000_000_000L;
     }
 
     void arrive() {
@@ -246,14 +237,10 @@ final class PaperAuction {
         /** Of the last request. */
         List<String> alerts = List.of();
 
+        List<String> notes = List.of();
+
         /** How far this machine's clock is ahead. */
         long aheadNs;
-
-        /** Whether its stopwatch has stopped since its last read, so that it cannot tell the time without another. */
-        boolean restarted;
-
-        /** The key that it goes on using until its next read, unaware of a newer one. */
-        Optional<SigningKey> staleKey = Optional.empty();
 
         /** How long each request is held up before it is planned. */
         Duration age = Duration.ZERO;
@@ -269,11 +256,6 @@ final class PaperAuction {
 
         /** What both of its clocks have gained, as by a slew. A paused virtual machine's lose. */
         Duration gained = Duration.ZERO;
-
-        /** Whether its system tells how far its stopwatch has been slewed. */
-        boolean tellsSlew = true;
-
-        private Duration slewed = Duration.ZERO;
 
         private final Map<Digest, List<Fact>> facts = new LinkedHashMap<>();
         private List<Listing> known = List.of();
@@ -297,28 +279,42 @@ final class PaperAuction {
 
         List<Outcome.Row> send(Way way, Request request, Slip.Kind... allowed) {
             Setting setting = setting(way);
-            return carryOut(way, setting, Optional.of(request), Planner.plan(setting, request, Consent.of(allowed)));
+            Consent consent = Consent.of(allowed);
+            assertThat(way != Way.UNREAD || Planner.isDirect(request, setting.terms(), consent))
+                    .isTrue();
+            return carryOut(way, setting, request, Planner.plan(setting, request, consent));
         }
 
         Planner.Planned plan(Request request, Consent consent) {
             return Planner.plan(setting(Way.CONFIRMED), request, consent);
         }
 
-        /** It learns of the present listing, and of no entry. */
-        void hearOfTheListing() {
-            known = List.copyOf(listings);
-            facts(id()).add(new Fact.Listed(listings.getLast()));
-        }
-
         void resend() {
-            view().present().unproven().stream().filter(Word::isOwn).forEach(word -> take(new Sent(id(), word.entry)));
+            View view = setting(Way.CONFIRMED).view();
+            view.present().unproven().stream()
+                    .filter(word -> view.line(word.id).awaits(word))
+                    .forEach(word -> take(new Sent(id(), word.entry)));
         }
 
-        /** Validators refuse what it has stored under a key that has been revoked. */
-        void hearOfRevokedKey() {
-            view().present()
-                    .unproven()
-                    .forEach(word -> facts(id()).add(new Fact.TurnedAway(word.slot, Reason.KEY_REVOKED)));
+        /** As a program that seals for itself does, or an earlier release. */
+        void seal(Way way, Draft draft) {
+            Setting setting = setting(way);
+            Planner.Planned planned = new Planner.Planned(
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    List.of(draft),
+                    List.of(),
+                    Map.of(),
+                    false,
+                    false,
+                    Optional.empty(),
+                    _ -> List.of());
+            var _ = carryOut(way, setting, place(), planned);
+        }
+
+        List<String> mistakes(Request request, Slip.Kind... allowed) {
+            return plan(request, Consent.of(allowed)).mistakes();
         }
 
         List<OwnBid> bids() {
@@ -340,10 +336,7 @@ final class PaperAuction {
 
         Setting setting(Way way) {
             timeNs += 1_000_000_000;
-            if (restarted) {
-                readTimes.replaceAll(it -> new TimeBounds(Moment.UNKNOWN, it.leastNs(), it.mostNs()));
-            }
-            boolean reads = way == Way.CONFIRMED || way == Way.HELD;
+            boolean reads = way != Way.UNREAD;
             if (reads) {
                 read();
             }
@@ -353,7 +346,7 @@ final class PaperAuction {
             return new Setting(
                     view,
                     view.present().terms().orElseThrow(),
-                    new KeySecrets(staleKey.orElse(key), id),
+                    new KeySecrets(key, id),
                     Optional.empty(),
                     new Funds(
                             funds,
@@ -377,63 +370,51 @@ final class PaperAuction {
                             readTimes::stream,
                             reads),
                     Optional.empty(),
-                    Optional.empty(),
-                    writeOnly);
+                    Optional.empty());
         }
 
-        List<Outcome.Row> carryOut(Way way, Setting setting, Planner.Planned planned) {
-            return carryOut(way, setting, Optional.empty(), planned);
-        }
-
-        List<Outcome.Row> carryOut(Way way, Setting setting, Optional<Request> asked, Planner.Planned planned) {
+        List<Outcome.Row> carryOut(Way way, Setting setting, Request request, Planner.Planned planned) {
             if (!planned.isClean()) {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
+            Sealing sealing = new Sealing(CLUSTER, setting.view().present().auction(), 0, Prepared::signed);
+            Optional<Sealing.Book> book = Optional.of(planned.drafts())
+                    .filter(_ -> planned.together())
+                    .map(drafts -> sealing.sealBook(drafts, key, setting.terms(), writeOnly));
+            List<Fact.Sealed> sealed = book.map(Sealing.Book::members)
+                    .orElseGet(() -> sealing.seal(planned.drafts(), key, setting.terms(), writeOnly));
             Words present = setting.view().present();
-            if (planned.together()) {
-                return setBook(way, setting, planned);
-            }
-            List<Fact.Sealed> sealed = new Sealing(CLUSTER, present.auction(), 0, Prepared::signed)
-                    .seal(planned.drafts(), staleKey.orElse(key), setting.terms(), writeOnly);
             facts(present.auction()).addAll(sealed);
             List<Word> words = sealed.stream().map(present::add).toList();
-            List<Word> all =
-                    Stream.concat(words.stream(), planned.resends().stream()).toList();
-            boolean sends = way != Way.OUTAGE && way != Way.ONLY_TIME;
-            for (int round = 0; round < 2 && sends; round++) {
-                View now = new View(
-                        setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
-                all.stream()
-                        .filter(now::counts)
-                        .map(word -> new Sent(present.auction(), word.entry))
+            if (way != Way.UNSENT) {
+                Stream.concat(
+                                Stream.concat(
+                                                words.stream(),
+                                                planned.resends().stream().map(Word::witness))
+                                        .map(word -> word.entry),
+                                book.map(Sealing.Book::commit).stream())
+                        .map(entry -> new Sent(present.auction(), entry))
                         .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
-                if (way != Way.NEVER_READ) {
-                    read();
-                }
-                facts(present.auction()).forEach(present::apply);
             }
+            boolean reads = way != Way.UNSENT && way != Way.UNCHECKED;
+            if (reads) {
+                read();
+            }
+            facts(present.auction()).forEach(present::apply);
             View after = new View(
                     setting.view().auction(), setting.view().listings(), Optional.of(key.verifyingKey()), keys);
-            Optional<String> doubt = Optional.of("no quorum").filter(_ -> !sends || way == Way.NEVER_READ);
-            Verdicts verdicts = new Verdicts(asked, planned, words, after, doubt, Optional.empty());
+            Optional<String> doubt =
+                    Optional.of("no answer").filter(_ -> !reads || (book.isPresent() && way == Way.HELD));
+            Verdicts verdicts = new Verdicts(
+                    request, planned, book.isPresent() ? List.of() : words, after, doubt, Optional.empty());
             alerts = verdicts.alerts();
+            notes = verdicts.notes().toList();
             return verdicts.rows();
         }
 
-        private List<Outcome.Row> setBook(Way way, Setting setting, Planner.Planned planned) {
-            Sealing.Book book = new Sealing(CLUSTER, id(), 0, Prepared::signed)
-                    .sealBook(planned.drafts(), key, setting.terms(), writeOnly);
-            facts(id()).addAll(book.members());
-            Stream.concat(book.members().stream().map(Fact.Sealed::entry), Stream.of(book.commit()))
-                    .map(entry -> new Sent(id(), entry))
-                    .forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
-            return List.of();
-        }
-
         private void read() {
-            staleKey = Optional.empty();
             known = List.copyOf(listings);
-            readTimes.add(new TimeBounds(moment(timeNs), timeNs, timeNs));
+            readTimes.add(clocks(timeNs));
             for (Listing listing : known) {
                 Digest id = listing.id(CLUSTER);
                 Set<Fact> all = new LinkedHashSet<>(facts(id));
@@ -452,13 +433,6 @@ final class PaperAuction {
                 });
                 facts.put(id, new ArrayList<>(all));
             }
-            restarted = false;
-        }
-
-        /** A time service moves both clocks, and not the raw one. */
-        void slew(Duration by) {
-            gained = gained.plus(by);
-            slewed = slewed.plus(by);
         }
 
         private Moment moment(long trueNs) {
@@ -473,18 +447,19 @@ final class PaperAuction {
             List<Words> all = known.stream()
                     .map(listing -> {
                         Words words = new Words(listing.id(CLUSTER), 0);
-                        words.lines().setHasMarks(LotHistory.hasMarks(rulesOf.get(listing)));
                         facts(words.auction()).forEach(words::apply);
-                        return words;
+                        if (!listing.equals(known.getLast())) {
+                            words.apply(new Fact.Complete(words.count()));
+                        }
+                        return words.after(info(listing));
                     })
                     .toList();
-            AuctionInfo info =
-                    new AuctionInfo(all.getLast().auction(), "day", closeNs, 3, Stage.OPEN, Optional.empty());
-            return new View(
-                    info.under(rulesOf.get(known.getLast())),
-                    all,
-                    Optional.of(staleKey.orElse(key).verifyingKey()),
-                    keys);
+            return new View(info(known.getLast()), all, Optional.of(key.verifyingKey()), keys);
+        }
+
+        private AuctionInfo info(Listing listing) {
+            return new AuctionInfo(listing.id(CLUSTER), "day", Long.MAX_VALUE, 3, Stage.OPEN, Optional.empty())
+                    .under(rulesOf.get(listing));
         }
 
         private List<Fact> facts(Digest auction) {
@@ -494,6 +469,19 @@ final class PaperAuction {
 
     static Wish wish(String lot, long euros, String reference) {
         return Wish.of(lot, money(euros), Optional.empty(), reference);
+    }
+
+    /** One MW of the hour. */
+    static Wish step(long euros, String reference) {
+        return wish("hour", euros, reference).withQuantity(1);
+    }
+
+    static Request book(Wish... wishes) {
+        return new Request.Book(List.of(wishes));
+    }
+
+    static Request withdraw(BidName... names) {
+        return new Request.Withdraw(List.of(names));
     }
 
     static Request place(String lot, long... euros) {

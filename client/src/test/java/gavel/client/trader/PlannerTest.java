@@ -4,6 +4,7 @@ import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.step;
 import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
@@ -17,7 +18,6 @@ import gavel.protocol.Money;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,14 +35,10 @@ class PlannerTest {
         return main.plan(request, consent).unallowed().stream().map(Slip::kind).toList();
     }
 
-    private List<String> mistakes(Request request) {
-        return main.plan(request, Consent.of(Slip.Kind.values())).mistakes();
-    }
-
     @Test
     void consentToOneSlipAllowsNoOther() {
-        main.send(place("north", 100));
-        Request request = place(withDeposit("north", 45_000, 45_001));
+        main.send(place("north", 450), Slip.Kind.RANGE);
+        Request request = place(withDeposit("north", 45_000, 45_001).onLine("2"));
         assertThat(unallowed(request, Consent.NONE))
                 .containsExactly(Slip.Kind.FURTHER, Slip.Kind.RANGE, Slip.Kind.DEPOSIT);
         assertThat(unallowed(request, Consent.of(Slip.Kind.RANGE)))
@@ -51,12 +47,13 @@ class PlannerTest {
 
     @Test
     void consentToAPreviewDoesNotCoverABidThatHasComeSince() {
-        main.send(place("south", 100));
-        Planner.Planned shown = main.plan(place("south", 200), Consent.NONE);
+        main.send(place(step(100, "a")));
+        Request second = place(step(200, "b"));
+        Planner.Planned shown = main.plan(second, Consent.NONE);
         Consent consent = Consent.to(new Plan(shown.steps(), shown.mistakes(), Optional.empty(), Optional.empty()));
-        assertThat(unallowed(place("south", 200), consent)).isEmpty();
-        auction.machine().send(place("south", 300), Slip.Kind.FURTHER);
-        assertThat(unallowed(place("south", 200), consent)).containsExactly(Slip.Kind.FURTHER);
+        assertThat(unallowed(second, consent)).isEmpty();
+        auction.machine().send(place(step(300, "c")), Slip.Kind.FURTHER);
+        assertThat(unallowed(second, consent)).containsExactly(Slip.Kind.FURTHER);
     }
 
     @ParameterizedTest
@@ -81,7 +78,7 @@ class PlannerTest {
 
     @Test
     void everyMistakeIsNamedAndNoConsentAllowsIt() {
-        assertThat(mistakes(
+        assertThat(main.mistakes(
                         place(wish("west", 1, ""), wish("south", 501, ""), wish("east", 1, "a"), wish("east", 2, "a"))))
                 .satisfiesExactly(
                         it -> assertThat(it).contains("no lot west"),
@@ -96,8 +93,8 @@ class PlannerTest {
         Request swap = new Request.Replace(List.of(
                 new Repricing(BidName.of("south"), money(100), Optional.of(money(200))),
                 new Repricing(BidName.of("east"), money(100), Optional.of(money(800)))));
-        assertThat(mistakes(swap)).containsExactly("the deposits come to 300.00, and the account has 0.00 free");
-        assertThat(mistakes(replace("south", 50))).isEmpty();
+        assertThat(main.mistakes(swap)).containsExactly("the deposits come to 300.00, and the account has 0.00 free");
+        assertThat(main.mistakes(replace("south", 50))).isEmpty();
     }
 
     @Test
@@ -106,33 +103,9 @@ class PlannerTest {
         main.send(place("south", 100));
         main.send(Way.HELD, withdraw("south"));
         assertThat(main.list()).containsExactly("south 100 unconfirmed");
-        assertThat(mistakes(place("east", 100))).hasSize(1);
+        assertThat(main.mistakes(place("east", 100))).hasSize(1);
         auction.arrive();
-        assertThat(mistakes(place("east", 100))).isEmpty();
-    }
-
-    @Test
-    void aRepeatedWithdrawalLeavesTheNewBidThatHasTakenItsLine() {
-        main.send(place(wish("south", 100, "a")));
-        main.send(withdraw("a"));
-        main.send(place(wish("south", 200, "b")));
-        assertThat(main.send(withdraw("a"))).singleElement().satisfies(row -> {
-            assertThat(row.verdict()).isEqualTo(Verdict.DONE);
-            assertThat(row.bid().orElseThrow().reference()).isEqualTo("a");
-            assertThat(row.bid().orElseThrow().state()).isEqualTo(OwnBid.State.WITHDRAWN);
-        });
-        assertThat(mistakes(replace("a", 50))).singleElement().asString().contains("was withdrawn");
-        assertThat(auction.standing()).containsExactly("south 200");
-    }
-
-    @Test
-    void aRowWithOnlyALotMeansTheBidThatNoOtherRowNames() {
-        main.send(place(wish("south", 100, ""), wish("south", 200, "b")));
-        assertThat(mistakes(withdraw("south"))).singleElement().asString().contains("2 bids");
-        Request file = new Request.Withdraw(List.of(BidName.of("south", ""), BidName.of("south", "b")));
-        assertThat(verdicts(main.send(file))).containsExactly(Verdict.DONE, Verdict.DONE);
-        assertThat(verdicts(main.send(file))).containsExactly(Verdict.DONE, Verdict.DONE);
-        assertThat(auction.standing()).isEmpty();
+        assertThat(main.mistakes(place("east", 100))).isEmpty();
     }
 
     @Test
@@ -142,18 +115,6 @@ class PlannerTest {
         main.send(place(wish("south", 150, "").onLine("8")));
         assertThat(main.bids()).extracting(OwnBid::line).containsExactly("7", "8");
         assertThat(auction.standing()).containsExactly("south 100", "south 150");
-    }
-
-    @Test
-    void onlyTheRowThatHasChangedSinceItsPreviewIsLeftOut() {
-        main.send(place(wish("south", 100, ""), wish("east", 100, "")));
-        List<Repricing> file = Stream.of("south", "east")
-                .map(lot -> main.plan(replace(lot, 50), Consent.NONE).steps().getFirst())
-                .map(step -> new Repricing(step.name(), money(50), Optional.empty(), step.latest()))
-                .toList();
-        auction.machine().send(replace("south", 70));
-        assertThat(verdicts(main.send(new Request.Replace(file)))).containsExactly(Verdict.LEFT_OUT, Verdict.DONE);
-        assertThat(auction.standing()).containsExactly("east 50", "south 70");
     }
 
     @Test
@@ -169,10 +130,14 @@ class PlannerTest {
     }
 
     @Test
-    void aBidThatWaitsCanBeChangedWithdrawnOrBidOver() {
+    void aBidThatWaitsCanBeWithdrawnOrBidOverButNotReplaced() {
         main.send(place(wish("north", 100, ""), wish("south", 100, ""), wish("east", 100, "")));
         auction.postpone();
-        main.send(replace("north", 50));
+        assertThat(main.mistakes(replace("north", 50)))
+                .singleElement()
+                .asString()
+                .contains("gavel bid place");
+        main.send(place("north", 50));
         main.send(withdraw("south"));
         main.send(place("east", 70));
         main.send(again());
@@ -190,23 +155,12 @@ class PlannerTest {
     }
 
     @Test
-    void aChangeFromAnOutageIsTheLastWordAfterAPostponement() {
+    void anUnconfirmedChangeIsTheLastWordAfterAPostponement() {
         main.send(place("north", 100));
-        main.send(Way.OUTAGE, replace("north", 50));
+        main.send(Way.UNSENT, replace("north", 50));
         auction.postpone();
         main.send(again());
         assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
-    void aChangeWithoutTheValidatorsTimeIsConfirmedOnlyOnceItIsGivenAgain() {
-        main.send(place("north", 100));
-        main.restarted = true;
-        main.send(Way.OUTAGE, replace("north", 50));
-        main.resend();
-        assertThat(main.list()).containsExactly("north 50 unconfirmed");
-        main.send(replace("north", 50));
-        assertThat(main.list()).containsExactly("north 50 acknowledged");
     }
 
     /** A plan that compared every row with every other would not end. */
@@ -222,14 +176,24 @@ class PlannerTest {
     void aWordThatIsALotAndAReferenceNamesNeitherBidThoughOneHasEnded(String ended) {
         main.send(place(wish("south", 100, "east"), wish("east", 50, "")));
         auction.machine().send(new Request.Withdraw(List.of(BidName.of(ended, ""))));
-        assertThat(mistakes(replace("east", 400))).singleElement().asString().contains("is a lot, and also names");
-        assertThat(mistakes(withdraw("east"))).singleElement().asString().contains("is a lot, and also names");
+        assertThat(main.mistakes(replace("east", 400)))
+                .singleElement()
+                .asString()
+                .contains("is a lot, and also the reference");
+        assertThat(main.mistakes(withdraw("east")))
+                .singleElement()
+                .asString()
+                .contains("is a lot, and also the reference");
     }
 
     @Test
-    void aReferenceMayReadLikeALotThatHasHadNoBid() {
+    void aLotsNameMeansThatLotThoughItHasHadNoBid() {
         main.send(place(wish("south", 100, "east")));
-        main.send(replace("east", 120));
-        assertThat(auction.standing()).containsExactly("south 120");
+        assertThat(main.mistakes(replace("east", 120)))
+                .singleElement()
+                .asString()
+                .contains("is a lot, and also");
+        main.send(withdraw(BidName.of("south", "east")));
+        assertThat(auction.standing()).isEmpty();
     }
 }

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import static gavel.client.trader.PaperAuction.money;
+import static gavel.client.trader.PaperAuction.book;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.wish;
@@ -8,8 +8,6 @@ import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.trader.PaperAuction.Machine;
-import gavel.client.trader.Plan.Action;
-import gavel.client.trader.Plan.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,27 +45,31 @@ class PreviewedTest {
     }
 
     @Test
-    void aChangeFollowsANewAmountButNotANewBid() {
+    void aChangeStopsWholeIfOneOfItsBidsHasChanged() {
         main.send(place(wish("south", 100, "a"), wish("east", 100, "")));
-        Request file = new Request.Withdraw(List.of(BidName.of("south", ""), BidName.of("east", "")));
-        assertThat(confirmedAfter(file, replace("east", 50), withdraw("a"), place("south", 70))
-                        .steps())
-                .extracting(Step::action)
-                .containsExactly(Action.LEAVE_OUT, Action.WITHDRAW);
-        assertThat(confirmedAfter(replace("east", 60), withdraw("east"), place("east", 70))
-                        .drafts())
-                .isEmpty();
+        Request file = withdraw(BidName.onLine("south", "1"), BidName.onLine("east", "1"));
+        assertThat(confirmedAfter(file, replace("east", 100)).mistakes()).isEmpty();
+        assertThat(confirmedAfter(file, withdraw("a"), place("south", 70)).mistakes())
+                .containsExactly(OUTDATED);
+        assertThat(confirmedAfter(replace("south", 60), replace("south", 80)).mistakes())
+                .containsExactly(OUTDATED);
     }
 
     @Test
-    void aRowThatIsLeftOutStillKeepsItsBidFromARowWithOnlyTheLot() {
-        main.send(place(wish("south", 100, ""), wish("south", 200, "b")));
-        Step shown = main.plan(replace("b", 150), Consent.NONE).steps().getFirst();
-        Request file = new Request.Replace(List.of(
-                new Repricing(BidName.of("south", ""), money(50), Optional.empty()),
-                new Repricing(BidName.of("south", "b"), money(150), Optional.empty(), shown.latest())));
-        assertThat(confirmedAfter(file, replace("b", 190)).steps())
-                .extracting(Step::action)
-                .containsExactly(Action.REPLACE, Action.LEAVE_OUT);
+    void aWithdrawalOfALotStopsForABidThatHasComeSince() {
+        main.send(place("south", 100));
+        assertThat(confirmedAfter(withdraw("south"), place(wish("south", 70, "").onLine("2")))
+                        .mistakes())
+                .containsExactly(OUTDATED);
+    }
+
+    @Test
+    void aWithdrawalEndsNoStepThatABookHasMovedToItsLine() {
+        main.send(book(wish("south", 30, ""), wish("south", 20, "")));
+        assertThat(confirmedAfter(
+                                withdraw(BidName.onLine("south", "1")),
+                                book(wish("south", 20, ""), wish("south", 30, "")))
+                        .mistakes())
+                .containsExactly(OUTDATED);
     }
 }

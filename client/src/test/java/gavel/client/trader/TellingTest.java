@@ -1,22 +1,26 @@
 package gavel.client.trader;
 
+import static gavel.client.trader.PaperAuction.book;
+import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.step;
 import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
+import gavel.client.trader.Plan.Action;
 import gavel.protocol.api.Reason;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The trader is told what became of an instruction that it gave while no quorum could be read. */
+/** The trader is told what became of an instruction, and of nothing that did not happen. */
 class TellingTest {
     private final PaperAuction auction = new PaperAuction();
     private final Machine main = auction.machine();
@@ -25,78 +29,37 @@ class TellingTest {
     @Test
     void aBidThatMeetsAnUnreadCancellationIsNotCalledRefused() {
         main.list();
-        Setting setting = main.setting(Way.OUTAGE);
+        Setting setting = main.setting(Way.UNSENT);
         Planner.Planned planned = Planner.plan(setting, place("north", 100), Consent.of());
-        main.carryOut(Way.OUTAGE, setting, planned);
+        main.carryOut(Way.UNSENT, setting, place("north", 100), planned);
         Words known = setting.view().present();
         List<Word> sent = List.copyOf(known.all());
         sent.forEach(word -> known.apply(new Fact.TurnedAway(word.slot, Reason.CANCELLED)));
-        View after = new View(
-                setting.view().auction(), List.of(known), setting.view().key(), main.keys);
+        View after =
+                new View(setting.view().auction(), List.of(known), Optional.of(auction.key.verifyingKey()), main.keys);
         Verdicts told =
-                new Verdicts(Optional.empty(), planned, sent, after, Optional.of("no quorum"), Optional.empty());
-        assertThat(verdicts(told.rows())).singleElement().isIn(Verdict.WAITING, Verdict.UNCONFIRMED);
+                new Verdicts(place("north", 100), planned, sent, after, Optional.of("no quorum"), Optional.empty());
+        assertThat(verdicts(told.rows())).containsExactly(Verdict.WAITING);
         assertThat(after.bids()).extracting(OwnBid::state).containsExactly(OwnBid.State.UNCONFIRMED);
     }
 
     @Test
-    void aRepeatedWithdrawalThatIsDatedLateSparesALaterBid() {
-        main.send(place(wish("north", 100, "a")));
-        main.send(Way.NEVER_READ, withdraw("a"));
-        main.send(Way.OUTAGE, withdraw("a"));
-        other.send(place(wish("north", 70, "a")));
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 70");
-    }
-
-    @Test
-    void theNoteOnAnUndatedChangeEndsOnceItIsGivenAgain() {
-        main.send(place(wish("north", 100, "a")));
-        other.send(replace("a", 190));
-        main.restarted = true;
-        main.send(Way.OUTAGE, replace("a", 50));
-        main.aheadNs = Duration.ofHours(1).toNanos();
-        auction.pass(Duration.ofMinutes(1));
-        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give yours again");
-        main.send(replace("a", 50));
-        other.send(replace("a", 70));
-        assertThat(main.bids().getFirst().remark()).isEmpty();
-    }
-
-    @Test
-    void anUndatedWithdrawalOfALotEndsAnUnseenBidOnAFurtherLineAndHasANote() {
-        main.list();
-        auction.pass(Duration.ofMinutes(1));
-        other.send(place(wish("north", 190, "").onLine("2")));
-        auction.pass(Duration.ofMinutes(1));
-        main.restarted = true;
-        main.send(Way.OUTAGE, withdraw("north"));
-        auction.pass(Duration.ofMinutes(1));
-        main.resend();
-        assertThat(auction.standing()).isEmpty();
-        assertThat(main.bids().getFirst().remark().orElseThrow()).contains("give it again");
-    }
-
-    @Test
-    void aWithdrawalIsNotDoneWhileItsNameStillFindsABid() {
+    void aWithdrawalOfALotIsToldOfALaterBidThere() {
         main.send(place("north", 100));
         Setting setting = main.setting(Way.CONFIRMED);
         Planner.Planned planned = Planner.plan(setting, withdraw("north"), Consent.NONE);
         other.send(place(wish("north", 190, "").onLine("2")));
-        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, Optional.of(withdraw("north")), planned)))
-                .containsExactly(Verdict.OVERRIDDEN);
+        main.carryOut(Way.CONFIRMED, setting, withdraw("north"), planned);
+        assertThat(main.alerts).singleElement().asString().contains("another bid of 190.00 on north");
     }
 
     @Test
-    void placingAgainWithNoReadTellsOfABidThatStillWaits() {
+    void placingAgainTellsOfABidThatItsFirstReadDidNotShow() {
         other.send(Way.HELD, place("north", 100));
         auction.postpone();
-        main.list();
+        Planner.Planned planned = main.plan(PaperAuction.again(), Consent.NONE);
         auction.arrive();
-        Setting setting = main.setting(Way.UNREAD);
-        Planner.Planned planned = Planner.plan(setting, PaperAuction.again(), Consent.NONE);
-        assertThat(main.carryOut(
-                        Way.CONFIRMED, main.setting(Way.CONFIRMED), Optional.of(PaperAuction.again()), planned))
+        assertThat(main.carryOut(Way.CONFIRMED, main.setting(Way.CONFIRMED), PaperAuction.again(), planned))
                 .isEmpty();
         assertThat(main.alerts).singleElement().asString().contains("still waits");
     }
@@ -110,7 +73,63 @@ class TellingTest {
         Optional<Ask> later = Optional.of(new Ask(PaperAuction.money(50), Optional.empty()));
         auction.held.forEach(
                 sent -> setting.view().present().apply(new Fact.Found(sent.entry(), "north", later, false)));
-        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, planned))).containsExactly(Verdict.UNCONFIRMED);
+        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, replace("north", 190), planned)))
+                .containsExactly(Verdict.UNCONFIRMED);
         assertThat(auction.standing()).containsExactly("north 190");
+    }
+
+    @Test
+    void aWithdrawalFromTheWrongLotCountsNoBid() {
+        main.send(place("north", 100));
+        for (BidName wrong : List.of(BidName.of("south"), BidName.onLine("north", "2"), BidName.of("hour", "a"))) {
+            assertThat(main.send(withdraw(wrong)))
+                    .singleElement()
+                    .matches(row -> row.bid().isEmpty());
+            assertThat(main.alerts).singleElement().asString().contains("none was withdrawn");
+        }
+        assertThat(auction.standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void aWithdrawalOfALotHasARowForEachBidAndCanBeRepeated() {
+        main.send(place("north", 100, 90));
+        assertThat(main.send(withdraw("north")))
+                .extracting(row -> row.bid().orElseThrow().state())
+                .containsExactly(OwnBid.State.WITHDRAWN, OwnBid.State.WITHDRAWN);
+        assertThat(verdicts(main.send(withdraw("north")))).containsExactly(Verdict.DONE);
+        assertThat(main.alerts).isEmpty();
+    }
+
+    @Test
+    void aWithdrawalThatWentBeforeItsReadSaysWhatItEnded() {
+        main.send(place("north", 100));
+        other.send(place(wish("north", 190, "").onLine("2"), wish("south", 70, "")));
+        assertThat(main.send(Way.UNREAD, withdraw(BidName.of("north"), BidName.of("south"))))
+                .extracting(row -> row.bid().flatMap(OwnBid::amount).orElseThrow())
+                .containsExactly(money(100), money(190), money(70));
+        assertThat(main.alerts).isEmpty();
+        assertThat(auction.standing()).isEmpty();
+    }
+
+    @Test
+    void aBookThatWentBeforeItsReadIsComparedWithWhatStoodAndNotWithItsFolder() {
+        main.send(book(wish("north", 60, ""), wish("south", 60, "")));
+        other.send(book(wish("north", 70, ""), wish("south", 80, ""), wish("east", 90, "")));
+        List<Outcome.Row> rows = main.send(Way.UNREAD, book(wish("north", 60, ""), wish("south", 80, "")));
+        assertThat(rows)
+                .extracting(row -> row.step().action())
+                .containsExactly(Action.REPLACE, Action.KEEP, Action.WITHDRAW);
+        assertThat(verdicts(rows)).containsOnly(Verdict.DONE);
+    }
+
+    @Test
+    void aBookSaysWhenAnUnchangedStepRanksAnew() {
+        main.send(book(step(40, ""), step(30, ""), step(20, "peak")));
+        main.send(book(step(41, ""), step(30, ""), step(20, "peak")));
+        assertThat(main.notes).isEmpty();
+        assertThat(main.send(book(step(30, ""), step(20, "peak"))))
+                .extracting(row -> row.step().action(), row -> row.step().ranksAnew())
+                .containsExactly(tuple(Action.REPLACE, true), tuple(Action.KEEP, false), tuple(Action.WITHDRAW, false));
+        assertThat(main.notes).singleElement().asString().contains("1 unchanged row", "rank anew");
     }
 }

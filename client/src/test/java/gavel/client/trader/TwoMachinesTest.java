@@ -4,6 +4,7 @@ import static gavel.client.trader.PaperAuction.again;
 import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
+import static gavel.client.trader.PaperAuction.step;
 import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
@@ -20,9 +21,7 @@ import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.Rank;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,7 +96,7 @@ class TwoMachinesTest {
     void aChangeFromAnOutageThatIsResentOverridesNothingLater(Other kind) {
         main.send(place("north", 100));
         Machine other = other(kind);
-        assertThat(verdicts(main.send(Way.OUTAGE, replace("north", 300)))).containsExactly(Verdict.UNCONFIRMED);
+        assertThat(verdicts(main.send(Way.UNSENT, replace("north", 300)))).containsExactly(Verdict.UNCONFIRMED);
         other.send(replace("north", 50));
         main.resend();
         assertThat(auction.standing()).containsExactly("north 50");
@@ -119,10 +118,10 @@ class TwoMachinesTest {
 
     @Test
     void furtherBidsFromTwoMachinesAtOnceBothStand() {
-        main.send(Way.HELD, place("south", 190), Slip.Kind.FURTHER);
-        auction.machine().send(place("south", 300), Slip.Kind.FURTHER);
+        main.send(Way.HELD, place(step(190, "a")), Slip.Kind.FURTHER);
+        auction.machine().send(place(step(300, "b")), Slip.Kind.FURTHER);
         auction.arrive();
-        assertThat(auction.standing()).containsExactly("south 190", "south 300");
+        assertThat(auction.standing()).containsExactly("hour 190", "hour 300");
     }
 
     @ParameterizedTest
@@ -132,7 +131,7 @@ class TwoMachinesTest {
         List<PaperAuction.Sent> all = List.copyOf(auction.held);
         auction.held.removeIf(sent -> (arrived >> all.indexOf(sent) & 1) == 0);
         auction.arrive();
-        assertThat(verdicts(auction.machine().send(place("south", 190, 190, 300, 190))))
+        assertThat(verdicts(auction.machine().send(place("south", 300, 190, 190, 190))))
                 .containsOnly(Verdict.DONE);
         auction.held.addAll(all);
         auction.arrive();
@@ -149,14 +148,9 @@ class TwoMachinesTest {
         main.send(replace("b", 150));
         for (int postponements = 0; postponements <= 2; postponements++) {
             Machine other = kind == Other.SAME_FOLDER ? main : start.backup();
-            if (postponements > 0) {
-                assertThat(verdicts(other.send(file)))
-                        .containsExactly(Verdict.PASSED_OVER, Verdict.LEFT_OUT, Verdict.DONE);
-                assertThat(auction.standing()).containsExactly("east 300");
-                other.send(again());
-            }
-            assertThat(verdicts(other.send(file)))
-                    .containsExactly(Verdict.PASSED_OVER, Verdict.PASSED_OVER, Verdict.DONE);
+            assertThat(other.mistakes(file)).hasSize(2).allMatch(it -> it.contains("was given before"));
+            other.send(again());
+            assertThat(other.mistakes(file)).hasSize(2);
             assertThat(auction.standing()).containsExactly("east 300", "south 150");
             auction.postpone(500, "east", "south", "north");
         }
@@ -172,18 +166,6 @@ class TwoMachinesTest {
         other.send(again());
         auction.arrive();
         assertThat(auction.standing()).isEmpty();
-    }
-
-    @Test
-    void aChangeFromAnOutageReachesTheNextListingThoughAnotherMachinePlacedTheOldPrice() {
-        main.send(place(wish("north", 100, ""), wish("south", 100, "")));
-        main.send(Way.OUTAGE, replace("north", 50));
-        main.send(Way.OUTAGE, withdraw("south"));
-        auction.postpone();
-        auction.machine().send(again());
-        assertThat(main.list()).containsExactly("north 100 unconfirmed", "south 100 unconfirmed");
-        main.resend();
-        assertThat(auction.standing()).containsExactly("north 50");
     }
 
     @Test
@@ -242,7 +224,8 @@ class TwoMachinesTest {
         Setting setting = main.setting(Way.CONFIRMED);
         Planner.Planned planned = Planner.plan(setting, replace("north", 50), Consent.NONE);
         auction.machine().send(replace("north", 70));
-        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, planned))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(verdicts(main.carryOut(Way.CONFIRMED, setting, replace("north", 50), planned)))
+                .containsExactly(Verdict.OVERRIDDEN);
     }
 
     @ParameterizedTest
@@ -251,7 +234,10 @@ class TwoMachinesTest {
         main.send(place("north", 100));
         other(kind).send(replace("north", 50));
         main.age = Duration.ofMillis(1_500);
-        assertThat(verdicts(main.send(replace("north", 190)))).containsExactly(Verdict.OVERRIDDEN);
+        assertThat(main.mistakes(replace("north", 190)))
+                .singleElement()
+                .asString()
+                .contains("were changed while");
         assertThat(auction.standing()).containsExactly("north 50");
     }
 
@@ -259,17 +245,9 @@ class TwoMachinesTest {
     void aSoleBidIsToldOfAFurtherOneThatCameBesideIt() {
         Setting setting = main.setting(Way.CONFIRMED);
         Planner.Planned planned = Planner.plan(setting, place("south", 100), Consent.NONE);
-        auction.machine().send(place("south", 100), Slip.Kind.FURTHER);
-        main.carryOut(Way.CONFIRMED, setting, planned);
+        auction.machine().send(place(wish("south", 100, "").onLine("2")));
+        main.carryOut(Way.CONFIRMED, setting, place("south", 100), planned);
         assertThat(main.alerts).singleElement().asString().contains("another bid of 100.00 on south");
-    }
-
-    @Test
-    void aBidFromAnOutageThatLostToAnEarlierOneIsNotPassedOver() {
-        main.send(place("north", 100));
-        auction.machine().send(place("east", 300));
-        main.send(Way.OUTAGE, place("east", 70));
-        assertThat(verdicts(main.send(place("east", 70)))).containsExactly(Verdict.OVERRIDDEN);
     }
 
     @ParameterizedTest
@@ -285,68 +263,8 @@ class TwoMachinesTest {
         other.send(file);
         other.send(withdraw("c"));
         main.send(again());
-        main.send(file);
+        assertThat(main.mistakes(file)).singleElement().asString().contains("was given before");
         assertThat(auction.standing()).containsExactly("south 100");
-    }
-
-    @Test
-    void aWithdrawalFromAnOutageIsUnconfirmedUntilItsRepeatDatesItsOwnLine() {
-        main.send(place("south", 100), Slip.Kind.FURTHER);
-        auction.machine().send(Way.HELD, replace("south", 190));
-        main.restarted = true;
-        main.send(Way.OUTAGE, withdraw("south"));
-        main.resend();
-        assertThat(main.list()).containsExactly("south 100 unconfirmed");
-        main.send(withdraw("south"));
-        auction.arrive();
-        assertThat(auction.standing()).isEmpty();
-    }
-
-    @Test
-    void placingAgainGivesAChangeFromAnOutageNoNewDateAndSaysSo() {
-        main.send(place("north", 100));
-        Machine other = auction.machine();
-        main.restarted = true;
-        main.send(Way.OUTAGE, replace("north", 190));
-        other.send(Way.HELD, replace("north", 50));
-        auction.postpone();
-        main.send(again());
-        assertThat(main.alerts).singleElement().asString().contains("190.00 on north", "give that one again");
-        other.send(again());
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
-    void theMorningsFileGivesAChangeFromAnOutageNoNewDate() {
-        main.send(place("north", 100));
-        main.send(Way.OUTAGE, replace("north", 190));
-        auction.machine().send(replace("north", 50));
-        main.send(Way.UNREAD, place(new Wish("north", money(100), Optional.empty(), "", Optional.of(2L))));
-        assertThat(auction.standing()).containsExactly("north 50");
-    }
-
-    @Test
-    void aFileHasTheSameLinesOnEitherSideOfAPostponement() {
-        Request file = place(wish("south", 100, "b"), wish("south", 190, "c"));
-        main.send(Way.HELD, file);
-        auction.postpone(500, "south", "north");
-        Machine other = auction.machine();
-        other.send(file);
-        other.send(replace("c", 110));
-        main.send(file);
-        main.send(again());
-        assertThat(auction.standing()).containsExactly("south 100", "south 110");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"c", ""})
-    void placingAgainAddsNoBidThatAnotherMachineCouldNotSeeBesideThatMachinesOwn(String reference) {
-        main.send(Way.HELD, place(wish("south", 190, reference)), Slip.Kind.FURTHER);
-        auction.postpone();
-        auction.machine().send(place(wish("south", 110, reference)));
-        assertThat(verdicts(main.send(again())))
-                .isEqualTo(reference.isEmpty() || auction.rules == Edition.V4 ? List.of(Verdict.LEFT_OUT) : List.of());
-        assertThat(auction.standing()).containsExactly("south 110");
     }
 
     @ParameterizedTest
@@ -439,8 +357,6 @@ class TwoMachinesTest {
     }
 
     private void theLineWorksAfter(Runnable endOfTheft) {
-        Machine thief = auction.machine();
-        Setting setting = thief.setting(Way.CONFIRMED);
         Draft last = new Draft(
                 new LineId("north", Line.FIRST),
                 new Revision(Revision.MOST),
@@ -451,22 +367,7 @@ class TwoMachinesTest {
                 Origin.ELSEWHERE,
                 Scope.LINE,
                 Optional.empty());
-        thief.carryOut(
-                Way.CONFIRMED,
-                setting,
-                new Planner.Planned(
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        List.of(last),
-                        List.of(),
-                        Set.of(),
-                        Map.of(),
-                        false,
-                        false,
-                        false,
-                        Optional.empty(),
-                        false));
+        auction.machine().seal(Way.CONFIRMED, last);
         main.send(withdraw("north"));
         endOfTheft.run();
         main.keys.add(auction.key);
@@ -484,5 +385,51 @@ class TwoMachinesTest {
         assertThat(auction.machine().list()).containsExactly("north ? acknowledged");
         auction.machine().send(withdraw("a"));
         assertThat(main.list()).containsExactly("north 100 withdrawn");
+    }
+
+    @Test
+    void aFileHasTheSameLinesOnEitherSideOfAPostponement() {
+        Request file = place(step(100, "b"), step(190, "c"));
+        main.send(Way.HELD, file);
+        auction.postpone(500, "north", "hour");
+        Machine other = auction.machine();
+        other.send(file);
+        other.send(new Request.Replace(
+                List.of(new Repricing(BidName.of("c"), money(110), Optional.empty()).withQuantity(1))));
+        assertThat(main.send(again())).isEmpty();
+        assertThat(auction.standing()).containsExactly("hour 100", "hour 110");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c", ""})
+    void placingAgainAddsNoBidThatAnotherMachineCouldNotSeeBesideThatMachinesOwn(String reference) {
+        main.send(Way.HELD, place(wish("south", 190, reference)));
+        auction.postpone();
+        auction.machine().send(place(wish("south", 110, reference)));
+        assertThat(main.send(again())).isEmpty();
+        assertThat(auction.standing()).containsExactly("south 110");
+    }
+
+    @Test
+    void placingAgainGivesAnUnconfirmedWithdrawalToTheOtherMachines() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, ""), wish("south", 90, "")));
+        main.send(Way.UNSENT, replace("north", 50));
+        main.send(Way.UNSENT, withdraw("south"));
+        auction.postpone();
+        assertThat(verdicts(main.send(again()))).hasSize(3).containsOnly(Verdict.DONE);
+        auction.machine().send(again());
+        assertThat(auction.standing()).containsExactly("north 50");
+    }
+
+    @Test
+    void noOtherCommandSendsAnUnconfirmedChange() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, "")));
+        main.send(Way.UNSENT, withdraw("north"));
+        main.send(Way.UNSENT, replace("south", 190));
+        main.send(place(wish("north", 70, "").onLine("2")));
+        assertThat(auction.standing()).containsExactly("north 100", "north 70", "south 100");
+        auction.postpone();
+        main.send(place("east", 60));
+        assertThat(auction.standing()).containsExactly("east 60");
     }
 }

@@ -2,7 +2,6 @@ package gavel.protocol.bid;
 
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.SigningKey;
-import gavel.protocol.Money;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.security.MessageDigest;
@@ -14,15 +13,13 @@ import java.util.random.RandomGenerator;
  */
 public final class KeySecrets {
     private static final Domain MARK = new Domain("reference-mark");
-    private static final Domain UNNAMED = new Domain("unnamed-mark");
-    private static final Domain LINE = new Domain("further-line");
     private static final Domain NAMED_LINE = new Domain("named-line");
     private static final Domain SALT = new Domain("entry-salt");
     private static final Domain TAG = new Domain("set-tag");
     private static final Domain RANDOMNESS = new Domain("entry-randomness");
     private static final Domain WRITE_ONLY = new Domain("write-only-randomness");
 
-    /** The mark of a bid with no reference has only so many bits. */
+    /** A mark with only so many bits stands for no reference. */
     private static final int UNNAMED_BITS = 40;
 
     private final Digest seed;
@@ -37,8 +34,8 @@ public final class KeySecrets {
      * The line of the bid with this reference, on a lot that is sold by the megawatt. It goes by names, so a postponement does not
      * change it.
      */
-    public static Line namedLine(SigningKey key, String auction, String lot, String reference) {
-        return Line.startOf(NAMED_LINE.hash(Digest.fromBytes(key.seed()), auction, lot, reference));
+    public Line namedLine(String auctionName, String lot, String reference) {
+        return Line.startOf(NAMED_LINE.hash(seed, auctionName, lot, reference));
     }
 
     /** Stands for a trader's own reference in the headers of a lot. The empty reference has {@link Entries#NO_MARK}. */
@@ -48,41 +45,9 @@ public final class KeySecrets {
                 : MARK.hash(seed, auction, lot, reference).w0();
     }
 
-    /**
-     * The mark of a new bid with no reference, on which two machines that are given the same words agree. Like a further line, it lets
-     * the key test guesses, and shows if the same words come twice.
-     *
-     * @param megawatts 0 on a lot that is sold whole
-     * @param twin tells apart the bids with these words
-     */
-    public long unnamedMark(int lot, Money amount, int megawatts, int twin) {
-        return unnamedMark(UNNAMED.hash(seed, auction, lot, amount.cents(), twin, megawatts)
-                .w0());
-    }
-
-    /** The same from random bits, for a bid whose mark must not follow from its words. */
-    public static long unnamedMark(long bits) {
-        return bits >>> (Long.SIZE - UNNAMED_BITS) | 1;
-    }
-
+    /** Release 5.0.0 gave a short mark to a bid with no reference. */
     public static boolean isOfAReference(long mark) {
         return mark >>> UNNAMED_BITS != 0;
-    }
-
-    /**
-     * The line of a further bid, on which two machines that are given the same words agree. Whoever has the key can test
-     * guesses of the amount against it, so a write-only bid takes a numbered line.
-     *
-     * @param reference empty if there is none
-     * @param twin how many bids with this lot, amount and reference come before it in the same instruction
-     */
-    public Line furtherLine(int lot, Money amount, String reference, int twin) {
-        return Line.startOf(LINE.hash(seed, auction, lot, amount.cents(), reference, twin));
-    }
-
-    /** The same for a step of a curve, where the quantity is one of the words. */
-    public Line furtherLine(int lot, Money price, int megawatts, String reference, int twin) {
-        return Line.startOf(LINE.hash(seed, auction, lot, price.cents(), reference, twin, megawatts));
     }
 
     /**

@@ -193,11 +193,11 @@ class SealerTest {
                 .doesNotHaveDuplicates();
         assertThat(Stream.of(anna.key(), bert.key())
                         .flatMap(key -> Stream.of(
-                                KeySecrets.namedLine(key, "monday", "north", "a"),
-                                KeySecrets.namedLine(key, "tuesday", "north", "a"),
-                                KeySecrets.namedLine(key, "monday", "south", "a"),
-                                KeySecrets.namedLine(key, "monday", "north", "b"),
-                                KeySecrets.namedLine(key, "monday", "nort", "ha"))))
+                                new KeySecrets(key, MONDAY).namedLine("monday", "north", "a"),
+                                new KeySecrets(key, MONDAY).namedLine("tuesday", "north", "a"),
+                                new KeySecrets(key, MONDAY).namedLine("monday", "south", "a"),
+                                new KeySecrets(key, MONDAY).namedLine("monday", "north", "b"),
+                                new KeySecrets(key, MONDAY).namedLine("monday", "nort", "ha"))))
                 .doesNotHaveDuplicates();
     }
 

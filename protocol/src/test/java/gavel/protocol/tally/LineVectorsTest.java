@@ -196,7 +196,7 @@ class LineVectorsTest {
     }
 
     private Named named(String auctionName, String lot, String reference) {
-        return new Named(auctionName, lot, reference, KeySecrets.namedLine(bidder.key(), auctionName, lot, reference));
+        return new Named(auctionName, lot, reference, secrets.namedLine(auctionName, lot, reference));
     }
 
     private Sealed sealed(

@@ -96,7 +96,7 @@ class HeaderSecrecyTest {
 
     private static Entries named(Sealer day, SigningKey key, int lot, Money price, String reference) {
         KeySecrets secrets = new KeySecrets(key, day.auction());
-        Line line = KeySecrets.namedLine(key, day.equals(MONDAY) ? "monday" : "tuesday", "lot-" + lot, reference);
+        Line line = secrets.namedLine(day.equals(MONDAY) ? "monday" : "tuesday", "lot-" + lot, reference);
         return seal(day, key, lot, line, secrets.mark(lot, reference), price);
     }
 

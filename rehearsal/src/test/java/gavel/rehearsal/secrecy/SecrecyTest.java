@@ -163,8 +163,7 @@ class SecrecyTest {
                         .mapToObj(twin -> Sealer.Value.bid(
                                 victim,
                                 0,
-                                KeySecrets.namedLine(
-                                        victim.key(),
+                                secrets.namedLine(
                                         listing.name(),
                                         listing.lots().getFirst().name(),
                                         REFERENCE + twin),

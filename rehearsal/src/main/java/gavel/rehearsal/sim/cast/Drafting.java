@@ -250,7 +250,12 @@ final class Drafting {
         Money amount = price();
         KeySecrets secrets = new KeySecrets(bidder.key(), sealer.auction());
         String reference = dice.chance(0.3) ? "order-" + count() : "";
-        Line line = dice.chance(0.4) ? secrets.furtherLine(lot, amount, reference, 0) : Line.FIRST;
+        Line line = dice.chance(0.4)
+                ? secrets.namedLine(
+                        listing.name(),
+                        listing.lots().get(lot).name(),
+                        reference.isEmpty() ? "step-" + count() : reference)
+                : Line.FIRST;
         return Value.bid(bidder, lot, line, revision(), secrets.mark(lot, reference), amount, deposit());
     }
 
