@@ -6,8 +6,8 @@ import static gavel.node.api.Access.Audience.AUDITOR;
 import static gavel.node.api.Access.Audience.OWNER;
 
 import gavel.core.Validator;
-import gavel.node.net.HttpIncoming;
-import gavel.node.net.Incoming;
+import gavel.node.port.HttpIncoming;
+import gavel.node.port.Incoming;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Monitor;
 import gavel.node.watch.Overload;

@@ -1,7 +1,7 @@
 package gavel.node.api;
 
-import gavel.node.net.Caller;
-import gavel.node.net.Incoming;
+import gavel.node.port.Caller;
+import gavel.node.port.Incoming;
 import gavel.node.watch.Overload;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.node.net.Incoming.SharedBody;
+import gavel.node.port.Incoming.SharedBody;
 import gavel.wire.Digest;
 import java.util.LinkedHashMap;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import static gavel.core.host.Archived.Part.ROWS;
 
 import gavel.core.tally.OtherShards.Finding;
 import gavel.core.tally.Results;
-import gavel.node.net.FairQueue;
+import gavel.node.port.FairQueue;
 import gavel.protocol.api.Replies;
 import gavel.protocol.tally.ProvedRow;
 import gavel.protocol.tally.SlotFate;

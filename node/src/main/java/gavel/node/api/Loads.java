@@ -1,7 +1,7 @@
 package gavel.node.api;
 
-import gavel.node.net.FairQueue;
-import gavel.node.net.HttpsServer;
+import gavel.node.port.FairQueue;
+import gavel.node.port.HttpsServer;
 import gavel.wire.Digest;
 import java.time.Duration;
 

@@ -1,6 +1,6 @@
 package gavel.node.api;
 
-import gavel.node.net.FairQueue;
+import gavel.node.port.FairQueue;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
 import gavel.protocol.api.Limits;

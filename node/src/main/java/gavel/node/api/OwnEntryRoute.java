@@ -6,7 +6,7 @@ import gavel.core.host.Self;
 import gavel.core.lane.Held;
 import gavel.core.lane.LaneStore;
 import gavel.crypto.sign.VerifyingKey;
-import gavel.node.net.FairQueue;
+import gavel.node.port.FairQueue;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Omission;

@@ -1,7 +1,7 @@
 package gavel.node.api;
 
-import gavel.node.net.FairQueue;
-import gavel.node.net.Rests;
+import gavel.node.port.FairQueue;
+import gavel.node.port.Rests;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;

@@ -1,8 +1,8 @@
 package gavel.node.api;
 
-import gavel.node.net.Caller;
-import gavel.node.net.FairQueue;
-import gavel.node.net.Incoming;
+import gavel.node.port.Caller;
+import gavel.node.port.FairQueue;
+import gavel.node.port.Incoming;
 import gavel.node.watch.Overload;
 import gavel.protocol.Edition;
 import gavel.protocol.api.Limits;

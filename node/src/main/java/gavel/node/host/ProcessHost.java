@@ -7,7 +7,7 @@ import gavel.core.host.Store;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.crypto.field.Fields;
-import gavel.node.net.Network;
+import gavel.node.peer.Network;
 import gavel.wire.Digest;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;

@@ -10,7 +10,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
  * Lets a full batch arrive in one round trip. Linux begins with a window of 64 KB, and widens it only after traffic has
  * filled it, so a burst on a quiet connection would take five. A listener passes its window on to its connections.
  */
-final class ReceiveWindow extends ChannelInitializer<Channel> {
+public final class ReceiveWindow extends ChannelInitializer<Channel> {
     private static final int BYTES = Threshold.FULL_BATCH.standard() * Entries.SIZE * 5 / 4;
     private static final IntegerUnixChannelOption LOW_WATER_MARK = new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
 

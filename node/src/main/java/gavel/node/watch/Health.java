@@ -4,7 +4,7 @@ import gavel.core.Validator;
 import gavel.core.host.Liveness;
 import gavel.core.host.Self;
 import gavel.node.Release;
-import gavel.node.net.Network;
+import gavel.node.peer.Network;
 import gavel.node.store.DiskStore;
 import gavel.protocol.Listing;
 import gavel.wire.Digest;

@@ -1,6 +1,6 @@
 package gavel.node.watch;
 
-import gavel.node.net.ListeningTransport;
+import gavel.node.port.ListeningTransport;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServer;

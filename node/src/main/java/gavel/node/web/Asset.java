@@ -1,6 +1,6 @@
 package gavel.node.web;
 
-import gavel.node.net.Unread;
+import gavel.node.port.Unread;
 import gavel.wire.Domain;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;

@@ -1,7 +1,7 @@
 package gavel.node.web;
 
 import gavel.core.host.Peer;
-import gavel.node.net.Unread;
+import gavel.node.port.Unread;
 import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import gavel.wire.Digest;

@@ -1,6 +1,6 @@
 package gavel.node.web;
 
-import gavel.node.net.ListeningTransport;
+import gavel.node.port.ListeningTransport;
 import gavel.protocol.file.Json;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;

@@ -1,7 +1,7 @@
 package gavel.node.web;
 
 import gavel.client.net.Addresses;
-import gavel.node.net.Unread;
+import gavel.node.port.Unread;
 import gavel.protocol.Roster;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.PinnedTrust;

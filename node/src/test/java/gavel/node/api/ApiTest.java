@@ -17,7 +17,7 @@ import gavel.client.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;
-import gavel.node.net.HttpIncoming;
+import gavel.node.port.HttpIncoming;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.Peer;
 import gavel.node.LocalRoster;
-import gavel.node.net.HttpsServer;
 import gavel.node.net.Site;
+import gavel.node.port.HttpsServer;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.PinnedTrust;
 import io.vertx.core.Vertx;

@@ -1,6 +1,6 @@
 package gavel.rehearsal.cluster;
 
-import gavel.node.net.Incoming;
+import gavel.node.port.Incoming;
 import java.util.Set;
 import java.util.function.Supplier;
 

@@ -2,7 +2,7 @@ package gavel.rehearsal.fuzz;
 
 import gavel.core.message.Message;
 import gavel.node.keys.KeyCeremony;
-import gavel.node.net.Greeting;
+import gavel.node.peer.Greeting;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.AuctionInfo;

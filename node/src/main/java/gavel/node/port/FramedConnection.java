@@ -1,0 +1,223 @@
+package gavel.node.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import gavel.client.net.Frames;
+import gavel.client.net.Tls;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.ProtocolException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's connection that speaks {@link Frames}. It stays on the strangers' thread until it has proved an account or
+ * had a receipt, and then moves to a thread that carries only such connections.
+ */
+final class FramedConnection extends ByteToMessageDecoder {
+    private static final byte[] NOTHING = {};
+
+    /** What a request holds while it waits, beside the text of its head. */
+    private static final int REQUEST_BYTES = 1 << 10;
+
+    private final Caller caller;
+    private final Consumer<Incoming> routes;
+    private final Quota heldBytes;
+    private final Peak peak;
+    private final ReplyQueue replies;
+    private final Set<Charge> unanswered = new HashSet<>(2);
+    private @Nullable EventLoopGroup knownLoops;
+
+    /** The request whose body is arriving. */
+    private @Nullable Request arriving;
+
+    private int bytesToCome;
+
+    FramedConnection(Caller caller, Consumer<Incoming> routes, Quota heldBytes, EventLoopGroup knownLoops) {
+        this.caller = caller;
+        this.routes = routes;
+        this.heldBytes = heldBytes;
+        this.peak = new Peak(caller, heldBytes);
+        this.replies = new ReplyQueue(caller, heldBytes, this::moveIfKnown);
+        this.knownLoops = knownLoops;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws ProtocolException {
+        if (!caller.isOpen()) {
+            in.skipBytes(in.readableBytes());
+            return;
+        }
+        if (arriving == null) {
+            Frames.RequestHead.read(in).ifPresent(this::begin);
+        }
+        Request request = arriving;
+        if (request != null) {
+            byte[] part = new byte[Math.min(bytesToCome, in.readableBytes())];
+            in.readBytes(part);
+            bytesToCome -= part.length;
+            arriving = bytesToCome == 0 ? null : request;
+            request.add(part, bytesToCome == 0);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        replies.writeSoon();
+    }
+
+    /** A client that hangs up or talks nonsense is no news, and could fill the log. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        Tls.drop(caller.channel());
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        replies.discard();
+        unanswered.forEach(Charge::end);
+        unanswered.clear();
+        if (arriving != null && arriving.reader != null) {
+            arriving.reader.abandon();
+        }
+    }
+
+    private void begin(Frames.RequestHead head) {
+        if (unanswered.size() >= Frames.MOST_UNANSWERED) {
+            Tls.drop(caller.channel());
+            return;
+        }
+        Request request = new Request(head);
+        unanswered.add(request.charge);
+        peak.reach(unanswered.size());
+        arriving = request;
+        bytesToCome = Math.max(0, head.bodyBytes());
+        if (head.path().equals(Frames.PING)) {
+            request.reply(NOTHING);
+        } else {
+            routes.accept(request);
+        }
+    }
+
+    private void moveIfKnown() {
+        if (knownLoops != null && !caller.isUnknown()) {
+            caller.moveTo(knownLoops.next(), () -> {});
+            knownLoops = null;
+        }
+    }
+
+    private final class Request implements Incoming {
+        private final Frames.RequestHead head;
+        private final Charge charge;
+        private @Nullable BodyReader reader;
+        private volatile boolean withoutQuorum;
+        private boolean answered;
+
+        Request(Frames.RequestHead head) {
+            this.head = head;
+            int text = head.path().length() + head.authorization().orElse("").length();
+            // A text takes two bytes for each character if one of them is not Latin.
+            this.charge = new Charge(heldBytes, caller, REQUEST_BYTES + 2L * text);
+        }
+
+        @Override
+        public Charge charge() {
+            return charge;
+        }
+
+        void add(byte[] part, boolean last) {
+            if (reader != null) {
+                reader.add(part);
+                if (last) {
+                    reader.end();
+                }
+            }
+        }
+
+        @Override
+        public Caller caller() {
+            return caller;
+        }
+
+        @Override
+        public boolean isPost() {
+            return head.bodyBytes() != Frames.NO_BODY;
+        }
+
+        @Override
+        public String address() {
+            return head.path();
+        }
+
+        @Override
+        public Optional<String> authorization() {
+            return head.authorization();
+        }
+
+        @Override
+        public boolean wantsWire() {
+            return true;
+        }
+
+        @Override
+        public void readBody(BodyReader bodyReader) {
+            reader = bodyReader;
+        }
+
+        @Override
+        public void execute(Runnable step) {
+            caller.execute(step);
+        }
+
+        @Override
+        public Runnable after(long delayMs, Runnable step) {
+            var timer = caller.channel().eventLoop().schedule(() -> execute(step), delayMs, TimeUnit.MILLISECONDS);
+            return () -> timer.cancel(false);
+        }
+
+        @Override
+        public void notice() {
+            if (!answered) {
+                replies.add(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes(), NOTHING, 0);
+            }
+        }
+
+        @Override
+        public void markWithoutQuorum() {
+            withoutQuorum = true;
+        }
+
+        @Override
+        public void reply(byte[] body) {
+            end(body.length == 0 ? 204 : 200, body, body.length);
+        }
+
+        @Override
+        public void reply(String mediaType, SharedBody body) {
+            end(200, body.bytes(), 0);
+        }
+
+        @Override
+        public void fail(int status, String detail, byte[] json) {
+            byte[] body = detail.getBytes(UTF_8);
+            end(status, body, body.length);
+        }
+
+        private void end(int status, byte[] body, int ownBytes) {
+            if (!answered) {
+                answered = true;
+                unanswered.remove(charge);
+                charge.end();
+                replies.add(
+                        new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package gavel.node.port;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop of the API's server. Bids, and all else that is posted, are routed as they arrive. Reads wait for
+ * short turns between looks at the sockets, so a flood of them delays a bid by one turn.
+ */
+final class ServerLoop {
+    /** What a request's stream, its reply and its place in the router hold beside the text of its headers. */
+    private static final long REQUEST_BYTES = 4 << 10;
+
+    private static final long HEADER_BYTES = 128;
+
+    private final Context context;
+    private final Router router;
+    private final ConnectionAcceptor acceptor;
+    private final Quota unfinished;
+    private final Quota heldBytes;
+    private final Map<HttpConnection, Caller> callers = new HashMap<>();
+    private final IdentityHashMap<HttpServerResponse, Charge> charges = new IdentityHashMap<>();
+    private @Nullable FairQueue reads;
+
+    ServerLoop(Context context, Router router, ConnectionAcceptor acceptor, Quota unfinished, Quota heldBytes) {
+        this.context = context;
+        this.router = router;
+        this.acceptor = acceptor;
+        this.unfinished = unfinished;
+        this.heldBytes = heldBytes;
+        context.put(ServerLoop.class, this);
+    }
+
+    /** Empty for a request to any other server. */
+    static Optional<ServerLoop> of(RoutingContext http) {
+        return Optional.ofNullable(http.vertx().getOrCreateContext().get(ServerLoop.class));
+    }
+
+    Optional<Caller> caller(HttpConnection connection) {
+        return Optional.ofNullable(callers.get(connection));
+    }
+
+    Charge charge(HttpServerResponse response) {
+        return charges.getOrDefault(response, Charge.OVER);
+    }
+
+    void holdUnread(HttpConnection connection, long bytes, Future<?> taken) {
+        caller(connection).ifPresent(caller -> heldBytes.hold(caller, bytes, taken));
+    }
+
+    void admit(HttpConnection connection) {
+        connection.exceptionHandler(_ -> {});
+        acceptor.caller(connection).ifPresent(caller -> {
+            callers.put(connection, caller);
+            connection.closeHandler(_ -> {
+                callers.remove(connection);
+                heldBytes.forget(caller);
+                unfinished.forget(caller);
+            });
+        });
+    }
+
+    void handle(HttpServerRequest request) {
+        Caller caller = callers.get(request.connection());
+        if (caller == null) {
+            return;
+        }
+        if (!request.isEnded()) {
+            unfinished.hold(caller, 1, request.end());
+        }
+        Runnable route = beginCharge(caller, request).unlessOver(() -> {
+            if (callers.containsKey(request.connection())) {
+                router.handle(request);
+            }
+        });
+        if (request.method().equals(HttpMethod.POST)) {
+            route.run();
+        } else if (!reads(caller).offer(caller, 1, route)) {
+            caller.refusedAsBusy();
+            route.run();
+        }
+    }
+
+    private Charge beginCharge(Caller caller, HttpServerRequest request) {
+        long bytes = REQUEST_BYTES + Objects.toString(request.uri(), "").length();
+        for (Map.Entry<String, String> header : request.headers()) {
+            bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
+        }
+        Charge charge = new Charge(heldBytes, caller, bytes);
+        HttpServerResponse response = request.response();
+        charges.put(response, charge);
+        // Vert.x also calls this if the stream or the connection closes first.
+        response.endHandler(_ -> {
+            charges.remove(response);
+            charge.end();
+        });
+        return charge;
+    }
+
+    /** Only a channel leads to Netty's loop, and only that can wait for a look at the sockets. */
+    private FairQueue reads(Caller any) {
+        if (reads == null) {
+            reads = ConnectionAcceptor.turnsOn(
+                    any.channel().eventLoop(),
+                    turn -> context.runOnContext(_ -> turn.run()),
+                    HttpsServer.MOST_WAITING_READS);
+        }
+        return reads;
+    }
+}
