@@ -148,8 +148,10 @@ try {
   }
   const { client } = market;
   const slots = await timed("TypeScript, seal and place 500", async () => {
-    const sealer = market.sealer(auction, "ts");
-    const entries = upTo(SCRIPTED).map((at) => sealer.bid({ lot: at % 5, amountCents: 7_700n, depositCents: 20_000n }));
+    const sealer = market.sealer(auction, "ts", await client.clock());
+    const entries = upTo(SCRIPTED).map((at) =>
+      sealer.bid({ lot: at % 5, line: at + 1, amountCents: 7_700n, depositCents: 20_000n }),
+    );
     for (const fate of await Promise.all(entries.map((entry) => client.place(entry)))) {
       assert.equal(fate.type, "acknowledged");
     }

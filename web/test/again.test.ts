@@ -117,45 +117,30 @@ test("a withdrawal from a cancelled listing is unconfirmed, and a desk with no p
   await cancel(second);
 });
 
-test("after postponements the client finds the line that the command gave a further bid", async () => {
-  await market.list("further", "+1h", LOTS.slice(0, 1));
-  await postpone("further", 2);
-  const third = await postpone("further", 3, LOTS.toReversed());
-  await market.bid("hydro", third, "place", "east", "700", "--further", "--reference", "x");
-  const sealer = market.sealer(third, "hydro", await market.client.clock());
-  const words = { lot: 1, amountCents: 70_000n, reference: "x" };
-  const line = await market.client.furtherLine(sealer, words);
-  assert.equal((await market.client.place(sealer.withdrawal({ ...words, line }))).type, "acknowledged");
-  assert.deepEqual(await market.standing("hydro", third), []);
-  await assert.rejects(market.client.furtherLine(sealer, { ...words, lot: 4 }), /no lot at position 4/);
-  await cancel("further");
-});
-
-test("a bid that the client re-prices after a postponement keeps its reference and its old slot", async () => {
-  const first = await market.list("repriced", "+1h", LOTS);
-  await market.bid(
-    "hydro",
-    first,
-    "send",
-    market.file("two.csv", ["lot,amount,reference", "north,700,", "south,700,peak"]),
-  );
-  const [{ slot }] = JSON.parse(await market.bid("hydro", first, "list", "--json"));
-  const second = await postpone("repriced", 2, LOTS.toReversed());
+test("the client and the command give a named step one line, through postponements", async () => {
+  const lots = (...names: string[]) => ["lot,reserve,deposit,quantity", ...names.map((lot) => `${lot},1,5000,100`)];
+  const terms = (file: string[], hours: number) => [
+    market.file("steps.csv", file),
+    "--name=steps",
+    `--close=+${hours}h`,
+  ];
+  await market.gavel("exchange", "list", ...terms(lots("east", "west"), 1));
+  const first = (await market.client.auction("steps")).id;
+  const rows = ["lot,amount,quantity,reference", "east,7,1,base", "east,8,1,peak", "east,9,1,top"];
+  await market.bid("hydro", first, "send", market.file("curve.csv", rows));
+  await market.gavel("exchange", "postpone", ...terms(lots("west", "east"), 2), "--id", first, "--reason", "Gale");
   const { client } = market;
+  const second = (await client.auction("steps")).id;
   const sealer = market.sealer(second, "hydro", await client.clock());
-  await client.lines(sealer);
-  for (const lot of [2, 3]) {
-    await client.place(sealer.bid({ lot, line: 1, amountCents: 80_000n, depositCents: 500_000n }));
+  const lower = sealer.bid({ lot: 1, reference: "base", amountCents: 500n, megawatts: 1, depositCents: 500_000n });
+  for (const entry of [lower, sealer.withdrawal({ lot: 1, reference: "peak" })]) {
+    assert.equal((await client.place(entry)).type, "acknowledged");
   }
-  await market.bid(
-    "hydro",
-    second,
-    "withdraw",
-    "--file",
-    market.file("out.csv", ["lot,slot,reference", `north,${slot},`, "south,,peak"]),
-  );
-  assert.deepEqual(await market.standing("hydro", second), []);
-  await cancel("repriced");
+  await market.bid("hydro", second, "again");
+  assert.deepEqual(await market.standing("hydro", second), ["east 5.00", "east 9.00"]);
+  await market.bid("hydro", second, "withdraw", "base");
+  assert.deepEqual(await market.standing("hydro", second), ["east 9.00"]);
+  await cancel("steps");
 });
 
 test("if the new deposits exceed the funds, the trader chooses which bids to place again", async () => {

@@ -7,6 +7,7 @@ import { decode } from "../src/client/codec.ts";
 import { type AuctionInfo, type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Auctions } from "../src/client/records.ts";
+import { Careless } from "./careless.ts";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
 import { PHONE, row, see, upload } from "./pages.ts";
@@ -26,7 +27,8 @@ const fitsWidth = (page: Page) => page.evaluate(() => document.documentElement.s
 const choose = (...lines: string[]) => upload(desk, market.file("bids.csv", lines));
 
 async function rivalBids(account: string, lot: number, amountCents: bigint) {
-  const entry = market.sealer(today, account).bid({ lot, amountCents, depositCents: 500_000n });
+  const sealer = market.sealer(today, account, await market.client.clock(), Careless);
+  const entry = sealer.bid({ lot, amountCents, depositCents: 500_000n });
   assert.equal((await market.client.place(entry)).type, "acknowledged");
   return entry;
 }
@@ -384,7 +386,9 @@ test("the client's bid stays sealed without a quorum, and wins when it returns",
   const rows = await market.client.rows(today, 1);
   assert.deepEqual(rows.map(({ status }) => status).sort(), ["applied", "lost", "withdrawn", "won"]);
   await see(board, "Sold to wind for 2,300.00");
-  const late = market.sealer(today, "wind").bid({ lot: 1, amountCents: 1n, depositCents: 2n });
+  const late = market
+    .sealer(today, "wind", await market.client.clock())
+    .bid({ lot: 1, amountCents: 1n, depositCents: 2n });
   assert.deepEqual(await market.client.place(late), { type: "refused", reason: "closed" });
 });
 

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { type AddressInfo, connect, createServer as createRelay } from "node:net";
-import { after, before, test } from "node:test";
+import { after, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Member } from "../src/client/cluster.ts";
 import {
@@ -12,6 +12,7 @@ import {
   decode,
   type Hex,
   type Reason,
+  type Sealer,
   type Transport,
   Unsent,
   Validator,
@@ -26,6 +27,8 @@ type Turn = (deliver: () => Reply) => Reply;
 
 const market = new Market();
 let auction: Hex;
+let wind: Sealer;
+let lines = 0;
 
 const saying =
   (answer: Parameters<typeof Answers.encode>[0]["answers"][number]): Turn =>
@@ -33,7 +36,7 @@ const saying =
 const refusing = (reason: Reason) => saying({ type: "refused", reason, retryAfterMs: 0 });
 const closed = refusing("closed");
 const failing = (error: Error) => () => Promise.reject(error);
-const bid = () => market.sealer(auction, "wind").bid({ lot: 0, amountCents: 100n, depositCents: 200n });
+const bid = (amountCents = 100n, depositCents = 200n) => wind.bid({ lot: 0, line: ++lines, amountCents, depositCents });
 
 /** A client whose copies meet these turns, in order, and after them the close. */
 function meeting(...turns: Turn[]): Client {
@@ -47,6 +50,9 @@ before(async () => {
   await market.gavel("cluster", "up", "--validators", "4");
   await market.enrol(["wind"], "1000");
   auction = await market.list("today", "+1h", ["north,1,,,"]);
+});
+beforeEach(async () => {
+  wind = market.sealer(auction, "wind", await market.client.clock());
 });
 after(() => market.close());
 
@@ -146,8 +152,7 @@ test("bids placed together share requests, and pass validators that never answer
         : real(shard, path, body);
     };
   });
-  const sealer = market.sealer(auction, "wind");
-  const entries = Array.from({ length: 300 }, () => sealer.bid({ lot: 0, amountCents: 1n, depositCents: 2n }));
+  const entries = Array.from({ length: 300 }, () => bid(1n, 2n));
   const fates = await Promise.all(entries.map((entry) => client.place(entry)));
   assert.deepEqual(new Set(fates.map(({ type }) => type)), new Set(["acknowledged"]));
   assert.ok(sizes.length <= 2 * market.cluster.members.length);
@@ -165,10 +170,7 @@ test("a slow cluster gets no more copies at once than it takes to reach a valida
 });
 
 test("each bid in a request has its own fate, and a receipt for another bid is no receipt", async () => {
-  const [good, unfunded] = [
-    bid(),
-    market.sealer(auction, "wind").bid({ lot: 0, amountCents: 1n, depositCents: 1n << 40n }),
-  ];
+  const [good, unfunded] = [bid(), bid(1n, 1n << 40n)];
   const swapping: Turn = async (deliver) => {
     const reply = decode(Answers, (await deliver()).body);
     return { status: 200, body: Answers.encode({ ...reply, answers: reply.answers.toReversed() }) };
@@ -210,7 +212,6 @@ test("validators that hear no quorum do not say how an auction or its lines stan
   await assert.rejects(cutOff.auction("today"), /hears no quorum/);
   await assert.rejects(cutOff.auction("tomorrow"), /hears no quorum/);
   await assert.rejects(cutOff.lines(sealer), /hears no quorum/);
-  await assert.rejects(cutOff.furtherLine(sealer, { lot: 0, amountCents: 1n }), /hears no quorum/);
 });
 
 /** Reads the listing while the first so many validators to be asked send it in parts, until `whole` says that it has come. */

@@ -8,24 +8,21 @@ import { Clock } from "../src/client/clock.ts";
 import { Delivery } from "../src/client/delivery.ts";
 import * as gavel from "../src/client/index.ts";
 import { noteReceipt } from "../src/client/links.ts";
+import { ownLines } from "../src/client/own-lines.ts";
+import type { Receipts } from "../src/client/skipping.ts";
 import { withStates } from "../src/client/states.ts";
+import { knownListing } from "../src/client/terms.ts";
+import { Careless } from "./careless.ts";
+import { BORDER, cluster, NOW_MS, sealerAt, sealerWith, undated, vectors } from "./paper.ts";
 import { cents, drawing } from "./vectors.ts";
 
-const vectors = JSON.parse(
-  readFileSync(new URL("../../protocol/src/test/resources/line-vectors.json", import.meta.url), "utf8"),
-);
 const { auction } = vectors;
 const { headerOf } = gavel;
-const cluster = new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
 const EPOCH_MS = Date.UTC(2025, 0);
-const NOW_MS = Date.UTC(2027, 0);
 const HOUR_MS = 3_600_000;
 const DRAFT = { lot: 3, line: 1, amountCents: 190n, depositCents: 500n };
 
 const optionalCents = (money?: string) => (money ? cents(money) : undefined);
-const sealerWith = (clock?: Pick<gavel.Clock, "passedMs">, seed: string = vectors.seed) =>
-  new gavel.Sealer(cluster, auction, "hydro", hexToBytes(seed), clock);
-const sealerAt = (timeMs: number, seed?: string) => sealerWith({ passedMs: () => timeMs }, seed);
 const topOf = (...entries: gavel.Entry[]) =>
   gavel.lineValues(entries.map((entry) => ({ ...entry, ...headerOf(entry), amountCents: undefined })))[0]?.top.slot;
 
@@ -34,6 +31,7 @@ interface Played {
   timeMs: number;
   entries?: gavel.Entry[];
   key?: string;
+  edition?: gavel.Edition;
 }
 
 /** A client whose validators are played, each by its place among those that were asked. */
@@ -54,15 +52,12 @@ function playing(play: (turn: number) => Played | undefined): gavel.Client {
       closeNs: clockNs,
       lots: 4,
       stage: "closed",
-      edition: "v5",
+      edition: played.edition ?? "v6",
       withdrawn: undefined,
       reason: undefined,
     } as const;
     if (path.includes(`${auction}?`)) {
       return { status: 200, body: gavel.AuctionInfo.encode(info) };
-    }
-    if (path.includes("auctions?")) {
-      return { status: 200, body: gavel.Auctions.encode({ auctions: [info], next: undefined }) };
     }
     if (!body) {
       const status = { cluster: cluster.id, validator: 1, shard: 0, clockNs, ready: true, leader: 1, logHeight: 0n };
@@ -85,16 +80,9 @@ function machineAt(t: TestContext, wallMs: number) {
   return now;
 }
 
-test("revisions and further lines are Java's", () => {
+test("revisions are Java's", () => {
   for (const { timeNs, revision } of vectors.revisions) {
     assert.equal(gavel.revisionAt(Number(BigInt(timeNs) / 1_000_000n)), revision);
-  }
-  for (const { lot, amount, megawatts, reference, twin, line } of vectors.furtherLines) {
-    const sealer = sealerWith();
-    assert.equal(
-      sealer.furtherLineFrom(sealer.auction, { lot, amountCents: cents(amount), megawatts, reference }, twin),
-      line,
-    );
   }
 });
 
@@ -102,7 +90,7 @@ test("bids and withdrawals on lines have Java's bytes, and a bare key reads them
   assert.ok(vectors.entries.length > 0);
   for (const vector of vectors.entries) {
     const { lot, line, reference, writeOnly, revision } = vector;
-    const sealer = sealerAt(EPOCH_MS + revision);
+    const sealer = sealerAt(EPOCH_MS + revision, undefined, Careless);
     // No date gives the very last revisions, so the sealer must first see the one before.
     if (revision > gavel.revisionAt(Infinity)) {
       const before = hexToBytes(vector.entry).map((byte, at) => (at === 15 ? byte - 1 : byte));
@@ -123,7 +111,7 @@ test("bids and withdrawals on lines have Java's bytes, and a bare key reads them
 test("a bid links to one that has its receipt, with Java's bytes, and never to a write-only one", () => {
   const [first, second] = vectors.entries;
   const { lane, place, entry } = vectors.linked;
-  const sealer = sealerAt(EPOCH_MS + first.revision);
+  const sealer = sealerAt(EPOCH_MS + first.revision, undefined, Careless);
   const seal = (vector: typeof first) =>
     sealer.bid(
       { ...vector, amountCents: cents(vector.amount), depositCents: cents(vector.deposit) },
@@ -152,7 +140,11 @@ test("a set has Java's slots and links", () => {
     megawatts: line,
     depositCents: 500_000n,
   }));
-  const set = sealerAt(EPOCH_MS + revision).set(steps, [{ lot: 0, line: 1 }], drawing(salts + "01".repeat(3 * 64)));
+  const set = sealerAt(EPOCH_MS + revision, undefined, Careless).set(
+    steps,
+    [{ lot: 0, line: 1 }],
+    drawing(salts + "01".repeat(3 * 64)),
+  );
   // The proofs are random, and the signatures cover them.
   const fixed = (entry: string) => [entry.slice(0, 2 * 160), entry.slice(2 * 288, 2 * 312)];
   assert.deepEqual(
@@ -198,7 +190,8 @@ test("a conditional change overrides a price, and lapses after a withdrawal or u
     slot: `${revision}`,
     ...more,
   });
-  const top = (between: gavel.Word) => gavel.lineValues([word(1), between, word(3, { seen: 1 })])[0]?.top.revision;
+  const top = (between: gavel.Word) =>
+    gavel.lineValues([word(1), between, word(3, { seen: 1 })], undefined, true)[0]?.top.revision;
   assert.deepEqual([word(2), word(2, { withdrawal: true }), word(2, { mark: "01" })].map(top), [3, 2, 2]);
 });
 
@@ -249,9 +242,9 @@ test("while a book lacks its commit, every bid that it may change is in doubt", 
   assert.deepEqual(states([old, ...next.members, next.commit], members), ["stands"]);
 });
 
-test("a bid with no line has a date, so only a later sweep ends it", () => {
+test("only a later sweep ends a bid", () => {
   const sealer = sealerAt(NOW_MS);
-  const bid = sealer.bid({ ...DRAFT, line: undefined });
+  const bid = sealer.bid({ ...DRAFT, line: 7 });
   const sweeps = [-1, 1].map((ms) => sealerAt(NOW_MS + ms).lotWithdrawal(DRAFT.lot));
   const [value] = gavel.lineValues(
     [bid, ...sweeps].map((entry) => ({ ...entry, ...headerOf(entry), amountCents: 0n })),
@@ -260,22 +253,33 @@ test("a bid with no line has a date, so only a later sweep ends it", () => {
     value?.sweptBy.map(({ slot }) => slot),
     [sweeps[1]?.slot],
   );
-  assert.equal(sealer.readBack(bid), undefined);
 });
 
-test("a reference is given to one bid of a lot, and keeps its first listing's mark", () => {
-  const sealer = sealerAt(NOW_MS);
-  const named = { ...DRAFT, reference: "a" };
-  sealer.follow([
-    { id: cluster.id, lots: ["north"] },
-    { id: auction, lots: ["x", "y", "z", "north"] },
-  ]);
-  const before = new gavel.Sealer(cluster, cluster.id, "hydro", hexToBytes(vectors.seed));
-  assert.equal(headerOf(sealer.bid(named)).mark, before.mark(0, "a"));
-  assert.throws(() => sealer.bid({ ...named, line: 2 }), /another line/);
-  assert.throws(() => sealer.book([named, { ...named, line: 2 }]), /another line/);
-  sealer.withdrawal(DRAFT);
-  assert.equal(headerOf(sealer.bid({ ...named, line: 2 })).line, 2);
+test("a later bid with the same reference ends one on another line only in a listing of 5.0.0", async () => {
+  const entries = [1, 2].map((line) => sealerAt(NOW_MS + line).bid({ ...DRAFT, line, reference: "a" }));
+  const inTheRunning = async (edition: gavel.Edition) =>
+    (await playing(() => ({ timeMs: NOW_MS, entries, edition })).lines(sealerWith()))
+      .flatMap(({ top, sweptBy }) => (sweptBy.length === 0 ? top.line : []))
+      .sort();
+  assert.deepEqual(await inTheRunning("v5"), [2]);
+  assert.deepEqual(await inTheRunning("v6"), [1, 2]);
+});
+
+test("another program's bid that cannot win is invalid, though it has its receipt", () => {
+  const other = sealerAt(NOW_MS, undefined, Careless);
+  const step = { lot: BORDER, megawatts: 2 };
+  const changes = [{}, step, { amountCents: 501n }, { megawatts: 1 }, { lot: BORDER }, { ...step, megawatts: 11 }, {}];
+  const entries = changes.map((change, at) => other.bid({ ...DRAFT, line: at + 1, ...change }));
+  entries.at(-1)?.bytes.fill(0xff, 150, 160);
+  const receipt = { next: { header: { lane: { owner: 1, boot: 1 }, first: 9 } }, path: { index: 0, count: 1 } };
+  const rank = { stampNs: 1n, shard: 0, lane: { owner: 1, boot: 1 }, position: 0 };
+  const receipts = new Map(entries.map((entry) => [entry, { receipt, rank }])) as unknown as Receipts;
+  const read = { since: 0, entries, placed: new Map(entries.map((entry) => [entry, entry])), receipts };
+  const info = { edition: "v6", stage: "open" } as gavel.AuctionInfo;
+  assert.deepEqual(
+    ownLines(read, sealerWith(), info, knownListing(auction) as gavel.Listing).map(({ state }) => state),
+    ["stands", "stands", "invalid", "invalid", "invalid", "invalid", "invalid"],
+  );
 });
 
 test("what stands, how it ties and what is unfunded are Java's", () => {
@@ -304,11 +308,11 @@ test("what stands, how it ties and what is unfunded are Java's", () => {
   }
 });
 
-test("each change of a plain bid is on its line with a higher revision, whichever of its entries it is given", () => {
+test("each change of an undated bid is on its line with a higher revision, whichever of its entries it is given", () => {
   let nowMs = EPOCH_MS + 5e10;
   const own = sealerWith({ passedMs: () => nowMs-- });
   const draft = { lot: 3, amountCents: 1n, depositCents: gavel.MAX_CENTS };
-  const original = sealerWith().bid(draft);
+  const original = undated(sealerAt(NOW_MS).bid(draft));
   const first = own.bid({ ...draft, replaces: original });
   const second = own.bid({ ...draft, replaces: original });
   const late = sealerAt(EPOCH_MS + 6e10 + 1023).bid({ ...draft, replaces: original });
@@ -321,6 +325,7 @@ test("each change of a plain bid is on its line with a higher revision, whicheve
 
 test("a line is never dated by this machine's clock, and one that is not a line is refused", () => {
   assert.throws(() => sealerWith().bid(DRAFT), /client\.clock\(\)/);
+  assert.throws(() => sealerWith().bid({ ...DRAFT, line: undefined }), /client\.clock\(\)/);
   assert.throws(() => sealerWith(Date.now as never).withdrawal(DRAFT), /client\.clock\(\)/);
   for (const line of [0, 1.5, "1", "00".repeat(16)]) {
     assert.throws(() => sealerAt(NOW_MS).bid({ ...DRAFT, line }), gavel.Invalid);
@@ -437,26 +442,4 @@ test("one holder in a quorum is enough, a liar adds nothing, and no receipt mean
     ]),
     [[1, 50n, 1, "unconfirmed"]],
   );
-});
-
-test("a line keeps its bid's reference through a new price, and not past the bid's end", () => {
-  const named = sealerAt(NOW_MS).bid({ ...DRAFT, reference: "a" });
-  const keeps = (
-    reprice: (sealer: gavel.Sealer) => gavel.Entry | undefined,
-    before?: (sealer: gavel.Sealer) => void,
-  ) => {
-    const sealer = sealerAt(NOW_MS + HOUR_MS);
-    sealer.see(named);
-    before?.(sealer);
-    return headerOf(reprice(sealer) as gavel.Entry).mark === headerOf(named).mark;
-  };
-  const bid = (sealer: gavel.Sealer) => sealer.bid(DRAFT);
-
-  assert.ok(keeps(bid));
-  assert.ok(keeps(bid, bid));
-  assert.ok(keeps((sealer) => sealer.book([DRAFT]).members[0]));
-  assert.ok(!keeps((sealer) => sealer.book([{ ...DRAFT, line: undefined }]).members[0]));
-  assert.ok(!keeps((sealer) => sealer.bid({ ...DRAFT, reference: "" })));
-  assert.ok(!keeps(bid, (sealer) => sealer.withdrawal(DRAFT)));
-  assert.ok(!keeps(bid, (sealer) => sealer.book([{ ...DRAFT, line: 2 }])));
 });

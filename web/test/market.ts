@@ -52,10 +52,10 @@ export class Market {
     return new Client(this.cluster, pinned);
   }
 
-  /** Without a clock it seals only plain bids. */
-  sealer(auction: Hex, account: string, clock?: Clock): Sealer {
+  /** Without a clock it only reads. */
+  sealer(auction: Hex, account: string, clock?: Clock, Kind = Sealer): Sealer {
     const seed = readSeed(readFileSync(join(this.dir, account, "key-1.json"), "utf8"));
-    return new Sealer(this.cluster, auction, account, seed, clock);
+    return new Kind(this.cluster, auction, account, seed, clock);
   }
 
   board(validator = 1, shard = 0): string {

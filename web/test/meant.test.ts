@@ -279,7 +279,7 @@ async function overspend(auction: Hex, attempt = 1): Promise<{ account: string; 
   const { cluster } = market;
   const validators = cluster.members.map((member) => new Validator(cluster, pinned(member)));
   await Promise.all(validators.map((validator) => validator.status(0)));
-  const sealer = market.sealer(auction, account);
+  const sealer = market.sealer(auction, account, await market.client.clock());
   const entries = validators.map((_, lot) => sealer.bid({ lot, amountCents: 150_000n, depositCents: 500_000n }));
   const fates = await Promise.all(validators.map((validator, at) => validator.send(entries[at] as Entry)));
   const taken = fates.filter(({ type }) => type === "acknowledged").length;

@@ -64,8 +64,11 @@ async function hold(name: string, close: string, disclosure: string): Promise<He
   ];
   await market.gavel("exchange", "list", market.file("lots.csv", LOTS), ...terms);
   const { id } = await client.auction(name);
-  for (const [account, lot, amountCents, megawatts] of BIDS) {
-    const bid = market.sealer(id, account).bid({ lot, amountCents, megawatts, depositCents: 10_000n });
+  const clock = await client.clock();
+  for (const [at, [account, lot, amountCents, megawatts]] of BIDS.entries()) {
+    const bid = market
+      .sealer(id, account, clock)
+      .bid({ lot, line: at + 1, amountCents, megawatts, depositCents: 10_000n });
     assert.equal((await client.place(bid)).type, "acknowledged");
   }
   assert.match(await market.gavel("exchange", "withdraw-lots", name, "--border==NO<b>SE"), /Withdrew 1 lot/);

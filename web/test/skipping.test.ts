@@ -1,18 +1,12 @@
 /** Which earlier books the client reads. */
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { hexToBytes } from "@noble/hashes/utils.js";
 import { commitOf, NO_TAG } from "../src/client/entry.ts";
-import { Cluster, type Entry, headerOf, Sealer } from "../src/client/index.ts";
+import { type Entry, headerOf } from "../src/client/index.ts";
 import { type Receipts, readRecent, type Source, withRanks } from "../src/client/skipping.ts";
+import { NOW_MS, sealerAt, undated } from "./paper.ts";
 
-const vectors = JSON.parse(
-  readFileSync(new URL("../../protocol/src/test/resources/line-vectors.json", import.meta.url), "utf8"),
-);
-const cluster = new Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
-const seed = hexToBytes(vectors.seed);
-const sealer = new Sealer(cluster, vectors.auction, "hydro", seed, { passedMs: () => Date.UTC(2027, 0) });
+const sealer = sealerAt(NOW_MS);
 const ROW = { lot: 0, amountCents: 190n, depositCents: 500n };
 const [first, second, third] = [sealer.book([ROW]), sealer.book([ROW]), sealer.book([ROW])];
 const ALL = [first, second, third].flatMap(({ members, commit }) => [...members, commit]);
@@ -39,8 +33,8 @@ test("a commit with no receipt hides no book", async () => assert.equal(await bo
 test("nor does one that lacks its members", async () =>
   assert.equal(await booksRead(ALL.filter((entry) => !third.members.includes(entry))), 2));
 
-test("any book may have withdrawn a plain bid", async () =>
-  assert.equal(await booksRead([...ALL, new Sealer(cluster, vectors.auction, "hydro", seed).bid(ROW)]), 3));
+test("any book may have withdrawn an undated bid", async () =>
+  assert.equal(await booksRead([...ALL, undated(sealerAt(NOW_MS).bid(ROW))]), 3));
 
 test("under a credit limit, its reads do not show whether the funds cover the amounts", async () => {
   const source = holding(ALL);

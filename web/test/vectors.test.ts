@@ -2,9 +2,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import * as gavel from "../src/client/index.ts";
-import { cents, drawing } from "./vectors.ts";
+import { NOW_MS, sealerAt } from "./paper.ts";
 
 interface Case {
   name: string;
@@ -18,7 +18,6 @@ const vectors = JSON.parse(
 );
 const { auction } = vectors;
 const cluster = new gavel.Cluster(JSON.stringify({ format: "gavel-cluster", version: 1, ...vectors.cluster }));
-const sealer = new gavel.Sealer(cluster, auction, vectors.account, hexToBytes(vectors.seed));
 const [first] = vectors.entries;
 const entry = { auction, shard: vectors.shard, slot: first.slot, bytes: hexToBytes(first.entry) };
 
@@ -65,20 +64,15 @@ test("a successor's fingerprint is Java's, and covers its predecessor", () => {
   assert.throws(() => read(), Invalid);
 });
 
-test("a plain bid has Java's bytes", () => {
-  const { lot, amount, deposit, random, slot, entry } = first;
-  const made = sealer.bid({ lot, amountCents: cents(amount), depositCents: cents(deposit) }, drawing(random));
-  assert.deepEqual([made.slot, bytesToHex(made.bytes)], [slot, entry]);
-});
-
 test("a draft out of range is not sealed", () => {
-  const draft = { lot: 0, amountCents: 1n, depositCents: 2n };
+  const sealer = sealerAt(NOW_MS);
+  const draft = { lot: 0, line: 1, amountCents: 1n, depositCents: 2n };
   const slips = [
     { lot: -1 },
     { lot: 0.5 },
     { amountCents: -1n },
     { depositCents: gavel.MAX_CENTS + 1n },
-    { replaces: { ...sealer.bid(draft), auction: "00" } },
+    { line: undefined, replaces: { ...sealer.bid(draft), auction: "00" } },
   ];
   for (const slip of slips) {
     assert.throws(() => sealer.bid({ ...draft, ...slip }), Invalid);

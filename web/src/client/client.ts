@@ -2,25 +2,22 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Bulletin } from "./bulletin.ts";
 import { Clock, sampleOf } from "./clock.ts";
 import type { Cluster, Member } from "./cluster.ts";
-import { check, type Hex, Invalid } from "./codec.ts";
-import { contentOf } from "./content.ts";
+import { type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { Downloads } from "./downloads.ts";
-import { commitOf, type Entry, type Header, headerOf, type Line } from "./entry.ts";
-import { cutOff } from "./false-links.ts";
+import type { Entry } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
-import { overLimit } from "./limit.ts";
-import { type LineValue, type ListedLots, lineage, lineValues, placesOf } from "./lines.ts";
+import { ownLines } from "./own-lines.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
 import { Rota } from "./rota.ts";
-import { type Draft, dateChecks, type Sealer } from "./sealer.ts";
+import { dateChecks, type Sealer } from "./sealer.ts";
 import { holdingAt, ofQuorum, unite } from "./search.ts";
 import type { SealedSet } from "./sets.ts";
-import { type Own, type Receipts, readRecent, type Source, withRanks } from "./skipping.ts";
-import { type OwnEntry, type OwnLine, withStates } from "./states.ts";
+import { type Receipts, readRecent, type Source, withRanks } from "./skipping.ts";
+import type { OwnLine } from "./states.ts";
+import { knownListing } from "./terms.ts";
 import { type Fate, Rejected, type Transport, Validator } from "./validator.ts";
-import { compareRanks, type RevealedRow } from "./verify.ts";
-import { waitingBids } from "./waiting.ts";
+import type { RevealedRow } from "./verify.ts";
 
 /** How long a read waits before more validators are asked as well. */
 const PATIENCE_MS = 300;
@@ -42,9 +39,6 @@ export class Client {
   private readonly queued = new Map<string, Parcel[]>();
   /** The auction that was last read. */
   private latest: AuctionInfo | undefined;
-  /** The lineage that was last read. One never changes. */
-  private lineage: ListedLots[] = [];
-  private readonly waiting = new WeakMap<Sealer, Header[] | undefined>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -103,20 +97,13 @@ export class Client {
    */
   async lines(sealer: Sealer, fundsCents?: bigint): Promise<OwnLine[]> {
     const source = this.sourceOf(sealer);
-    const [recent, info, listings] = await Promise.all([
+    const [recent, info, listing] = await Promise.all([
       readRecent(source),
       this.auction(sealer.auction),
-      this.lotsOfLineage(sealer.auction),
+      knownListing(sealer.auction) ?? this.listing(sealer.auction),
     ]);
-    sealer.follow(listings, await this.waitingIn(listings, sealer));
-    const hasLimit = fundsCents !== undefined && (await this.listing(sealer.auction)).rules?.collateral === "limit";
-    return withRanks(source, recent, hasLimit, (read) => this.linesOf(read, sealer, info, fundsCents));
-  }
-
-  /** A listing may be archived or take another key, and that must not keep a program from its present bids. */
-  private async waitingIn(listings: ListedLots[], sealer: Sealer): Promise<Header[] | undefined> {
-    const read = () => waitingBids(listings, sealer.key, (id) => this.sourceOf(sealer.in(id))).catch(() => undefined);
-    return this.waiting.set(sealer, this.waiting.get(sealer) ?? (await read())).get(sealer);
+    const hasLimit = fundsCents !== undefined && listing.rules?.collateral === "limit";
+    return withRanks(source, recent, hasLimit, async (read) => ownLines(read, sealer, info, listing, fundsCents));
   }
 
   private sourceOf(sealer: Sealer): Source {
@@ -134,95 +121,6 @@ export class Client {
       },
       receipts: (entries) => this.receipts(entries),
     };
-  }
-
-  private async linesOf(read: Own, sealer: Sealer, info: AuctionInfo, fundsCents?: bigint): Promise<OwnLine[]> {
-    const { entries, placed, receipts } = read;
-    // Also the members of a set that has no commit yet, since that may still come.
-    for (const entry of entries) {
-      sealer.see(entry);
-    }
-    const keys = new Map(entries.map((entry) => [entry, sealer.keyOf(entry)]));
-    const opened = (entry: Entry, proof = entry): OwnEntry => {
-      const { amountCents, megawatts } = contentOf(entry, keys.get(entry)) ?? {};
-      return { ...entry, ...headerOf(entry), amountCents, megawatts, rank: receipts.get(proof)?.rank };
-    };
-    const own = [...placed].map(([entry, proof]) => opened(entry, proof));
-    const hasMarks = info.edition !== undefined;
-    const unlimited = (some: OwnEntry[]) => lineValues(some, undefined, hasMarks);
-    own.sort((a, b) => (a.rank && b.rank ? compareRanks(a.rank, b.rank) : Number(!a.rank) - Number(!b.rank)));
-    if (info.stage === "cancelled") {
-      return unlimited(own).map((value) => ({ ...value, state: "cancelled" }));
-    }
-    const withdrawnLots = new Set(info.withdrawn);
-    const isOut = (entry: OwnEntry) => withdrawnLots.has(entry.lot) && !commitOf(entry);
-    const live = own.filter((entry) => !isOut(entry));
-    const values =
-      fundsCents === undefined ? unlimited(live) : await this.funded(sealer.auction, live, fundsCents, hasMarks);
-    const staged = entries
-      .filter((entry) => !placed.has(entry) && !commitOf(entry))
-      .map((entry) => opened(entry))
-      .filter((member) => !isOut(member));
-    const unsure = cutOff(read, keys);
-    return [
-      ...withStates(values, live, staged).map(
-        (line): OwnLine =>
-          line.state === "stands" && unsure.has(line.top.slot) ? { ...line, state: "unconfirmed" } : line,
-      ),
-      ...unlimited(own.filter(isOut)).map((value): OwnLine => ({ ...value, state: "lot_withdrawn" })),
-    ];
-  }
-
-  private async funded(
-    auction: Hex,
-    inRankOrder: OwnEntry[],
-    fundsCents: bigint,
-    hasMarks: boolean,
-  ): Promise<LineValue<OwnEntry>[]> {
-    const { rules, lots } = await this.listing(auction);
-    if (rules?.collateral !== "limit") {
-      return lineValues(inRankOrder, fundsCents, hasMarks);
-    }
-
-    const values = lineValues(inRankOrder, undefined, hasMarks);
-    const topsByTie = new Map(values.filter(({ sweptBy }) => sweptBy.length === 0).map(({ tie, top }) => [tie, top]));
-    const bids = inRankOrder.flatMap((entry) => topsByTie.get(entry) ?? []).filter(({ withdrawal }) => !withdrawal);
-    const unfunded = overLimit(bids, fundsCents, lots);
-    return values.map((value) => ({ ...value, unfunded: unfunded.has(value.top) }));
-  }
-
-  /**
-   * The line that the command line gives a further bid with these words, so that a bid placed by both stands once. It
-   * stays the same through postponements, so it comes from the first listing that had the lot.
-   *
-   * @param twin how many bids with the same words come before it
-   */
-  async furtherLine(sealer: Sealer, words: Omit<Draft, "depositCents">, twin = 0): Promise<Line> {
-    const listings = await this.lotsOfLineage(sealer.auction);
-    const [first] = listings.length > 1 ? placesOf(listings, words.lot) : [{ id: sealer.auction, lot: words.lot }];
-    check(first !== undefined, `the auction has no lot at position ${words.lot}`);
-    return sealer.furtherLineFrom(first.id, { ...words, lot: first.lot }, twin);
-  }
-
-  /** The lots are left out if there was no postponement. */
-  private async lotsOfLineage(auction: Hex): Promise<ListedLots[]> {
-    if (this.lineage.at(-1)?.id !== auction) {
-      const agreed = this.agreement();
-      const ids = await this.first(async (validator) => {
-        const claimed = lineage(await validator.auctions(), auction);
-        return claimed.length > 0 && agreed(claimed.join()) ? claimed : undefined;
-      });
-      if (ids === undefined) {
-        throw new Error(`no ${this.cluster.overlap} validators agree on the listings before ${auction}`);
-      }
-      this.lineage = await Promise.all(
-        ids.map(async (id) => ({
-          id,
-          lots: ids.length > 1 ? (await this.listing(id)).lots.map(({ name }) => name) : [],
-        })),
-      );
-    }
-    return this.lineage;
   }
 
   /** Those that any of 2q - n validators gives. */

@@ -55,7 +55,7 @@ export interface Header {
   lot: number;
   key: Hex;
   line: Line;
-  /** 0 in a plain bid. */
+  /** 0 in an undated bid, which only listings from before 6.0.0 have. */
   revision: number;
   withdrawal: boolean;
   depositCents: bigint;
@@ -88,8 +88,7 @@ function lineOf(digits: Hex): Line {
   return Number.isSafeInteger(number) ? number : digits;
 }
 
-/** The header of a bid that names no line, and so is alone on a new one. */
-export function plainHeader(lot: number, key: Hex, depositCents: bigint): Uint8Array {
+function bareHeader(lot: number, key: Hex, depositCents: bigint): Uint8Array {
   check(Number.isInteger(lot) && lot >= 0 && lot <= MAX_LOT, `no listing has a lot at position ${lot}`);
   const header = new Uint8Array(U_AT);
   header.set([VERSION, BID, lot >> 8, lot & 0xff]);
@@ -109,7 +108,7 @@ export function datedHeader({
   mark,
   sweeps,
 }: Omit<Header, "tag" | "seen">): Uint8Array {
-  const header = plainHeader(lot, key, depositCents);
+  const header = bareHeader(lot, key, depositCents);
   header[KIND_AT] = (withdrawal ? WITHDRAWAL : BID) + (sweeps ? SWEEP : 0);
   header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(lineDigits(line)), LINE_AT);
@@ -131,7 +130,7 @@ export function commitHeader(
   slots: Hex,
   sweeps: boolean,
 ): Uint8Array {
-  const header = plainHeader(0, key, 0n);
+  const header = bareHeader(0, key, 0n);
   header[KIND_AT] = COMMIT + (sweeps ? SWEEP : 0);
   header.set(long.encode(BigInt(revision)), REVISION_AT);
   header.set(hexToBytes(slots), LINE_AT);

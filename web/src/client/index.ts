@@ -7,7 +7,7 @@ export { type Entry, type Header, headerOf, type Line } from "./entry.ts";
 export type { Word } from "./history.ts";
 export { type LineValue, lineValues } from "./lines.ts";
 export * from "./records.ts";
-export { type Draft, type Place, readSeed, revisionAt, Sealer } from "./sealer.ts";
+export { type Draft, type Place, type Row, readSeed, revisionAt, Sealer } from "./sealer.ts";
 export type { SealedSet } from "./sets.ts";
 export type { OwnEntry, OwnLine } from "./states.ts";
 export { type Fate, TIMEOUT_MS, type Transport, Unsent, Validator, WIRE_TYPE, WITHOUT_QUORUM } from "./validator.ts";

@@ -32,7 +32,7 @@ export const Listing = record({
 export type Listing = Value<typeof Listing>;
 
 /** A set of rules, named for the release that brought it. Records leave out the first. */
-export const Edition = choice("v4", "v5");
+export const Edition = choice("v4", "v5", "v6");
 export type Edition = Value<typeof Edition>;
 
 export const AuctionInfo = record({

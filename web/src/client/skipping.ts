@@ -29,7 +29,7 @@ export interface Own {
 
 const isBook = (entry: Entry) => commitOf(entry) !== undefined && headerOf(entry).sweeps;
 
-/** No sweep ends a plain bid, so any book may have its withdrawal. A conditional change depends on all since what it saw. */
+/** Before 6.0.0, any book may have withdrawn an undated bid, and a conditional change depends on all since what it saw. */
 const bearsOnNothingBelow = (since: number, entries: Entry[]) =>
   entries.map(headerOf).every(({ revision, seen = since }) => revision > 0 && (revision < since || seen >= since));
 
@@ -51,13 +51,6 @@ export async function readRecent(source: Source): Promise<Own> {
   const own = await readSince(source, since);
   const isWhole = [...own.receipts.keys()].some((entry) => isBook(entry) && headerOf(entry).revision === since);
   return since === 0 || (isWhole && bearsOnNothingBelow(since, own.entries)) ? own : readSince(source, 0);
-}
-
-/** For a cancelled listing, which gives no receipts. It begins at the latest book. */
-export async function readUnproven(source: Source): Promise<Entry[]> {
-  const latestBook = (outline: Entry[]) =>
-    outline.filter(isBook).reduce((latest, book) => Math.max(latest, headerOf(book).revision), 0);
-  return (await source.few()) ?? source.entries(latestBook(await source.entries(MOST_REVISION)));
 }
 
 /**

@@ -10,10 +10,10 @@ export type OwnEntry = Entry &
 
 /**
  * A line is `unconfirmed` while its last word has no receipt. That word may never count, and `place` gets it one. So it is while a
- * set that may change the line lacks its commit.
+ * set that may change the line lacks its commit. An `invalid` bid cannot win: its deposit does not cover it, or its content does not suit its lot.
  */
 export interface OwnLine extends LineValue<OwnEntry> {
-  state: "stands" | "unfunded" | "withdrawn" | "unconfirmed" | "lot_withdrawn" | "cancelled";
+  state: "stands" | "unfunded" | "invalid" | "withdrawn" | "unconfirmed" | "lot_withdrawn" | "cancelled";
 }
 
 function stateOf({ top, sweptBy, unfunded }: LineValue<OwnEntry>): OwnLine["state"] {

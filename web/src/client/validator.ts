@@ -19,6 +19,7 @@ import {
   ProvedLot,
   Status,
 } from "./records.ts";
+import { noteListing } from "./terms.ts";
 import { type RevealedRow, verifyFate, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
 export const WIRE_TYPE = "application/vnd.gavel.wire";
@@ -144,6 +145,7 @@ export class Validator {
   async listing(auction: Hex): Promise<Listing> {
     const listing = await this.ask(Listing, 0, `/v1/auctions/${auction}/listing`);
     check(this.cluster.auctionId(listing) === auction, "the listing is another auction's");
+    noteListing(auction, listing);
     return listing;
   }
 
