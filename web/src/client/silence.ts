@@ -12,8 +12,10 @@ const BETWEEN_PINGS_MS = 1_250;
 /** A validator that was paused answers on both connections at about the same time. */
 const HEAD_START_MS = 200;
 const RETRY_MS = 1_000;
-/** A ping waits behind the body that is being sent, here at a megabit a second. */
-const BYTES_PER_MS = 125;
+/** A ping would wait behind a longer body, so one goes ahead of it. */
+const SHORT_BODY_BYTES = 1_024;
+/** What a line of 256 kbit/s sends. */
+const BYTES_PER_MS = 32;
 const MEMORY_MS = 5_000;
 const FIRST_GAP_MS = 200;
 const LONGEST_GAP_MS = 1_000;
@@ -40,6 +42,8 @@ export class Uplink {
   fullMs = -Infinity;
   /** When a connection was last found dead. They tend to die together. */
   deathMs = -Infinity;
+  /** The bodies of the unanswered requests. */
+  bytesOnTheirWay = 0;
   private nextTurnMs = -Infinity;
   private gapMs = FIRST_GAP_MS;
 
@@ -83,11 +87,16 @@ export class SilenceWatch {
       this.listen(wait.askedMs - 1);
       this.lag.ms = wait.askedMs - this.lag.atMs > MEMORY_MS ? 0 : this.lag.ms;
       this.timer = setInterval(() => this.look(), LOOK_MS).unref();
+      if (wait.bodyBytes > SHORT_BODY_BYTES) {
+        this.ping(wait.askedMs);
+      }
     }
     this.waits.add(wait);
+    this.uplink.bytesOnTheirWay += wait.bodyBytes;
     return () => {
       this.listen(performance.now());
       this.waits.delete(wait);
+      this.uplink.bytesOnTheirWay -= wait.bodyBytes;
       if (this.waits.size === 0) {
         clearInterval(this.timer);
         this.pingedMs = undefined;
@@ -115,17 +124,23 @@ export class SilenceWatch {
     const nowMs = performance.now();
     this.listen(nowMs);
     const waits = [...this.waits];
-    if (this.pingedMs === undefined) {
+    const { pingedMs } = this;
+    if (pingedMs === undefined) {
       if (this.uplink.deathMs - this.heardMs > PATIENCE_MS || waits.some((wait) => this.isLate(wait, nowMs))) {
-        this.pingedMs = nowMs;
-        this.connection.ping();
+        this.ping(nowMs);
       }
       return;
     }
-    const sendingMs = waits.reduce((most, { bodyBytes }) => Math.max(most, bodyBytes), 0) / BYTES_PER_MS;
-    if (!this.dialling && nowMs >= this.pingedMs + this.pongPatienceMs + sendingMs && this.uplink.mayDial(nowMs)) {
-      void this.race(this.pingedMs);
+    const isBehind = waits.some(({ bodyBytes, askedMs }) => bodyBytes > SHORT_BODY_BYTES && askedMs < pingedMs);
+    const sendingMs = isBehind ? this.uplink.bytesOnTheirWay / BYTES_PER_MS : 0;
+    if (!this.dialling && nowMs >= pingedMs + this.pongPatienceMs + sendingMs && this.uplink.mayDial(nowMs)) {
+      void this.race(pingedMs);
     }
+  }
+
+  private ping(nowMs: number): void {
+    this.pingedMs = nowMs;
+    this.connection.ping();
   }
 
   private isLate({ askedMs, holdMs }: Wait, nowMs: number): boolean {

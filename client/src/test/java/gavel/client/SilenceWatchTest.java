@@ -121,12 +121,23 @@ class SilenceWatchTest extends OnScriptedCluster {
         starved.pongMs = 6_000;
         starved.crowdedOut = true;
         starved.ask(0, 0);
-        Line sending = lines.getLast();
-        sending.pongMs = 3_000;
-        sending.ask(0, 400_000);
+        for (Line sending : lines.subList(1, 5)) {
+            sending.ask(0, 100_000);
+            sending.pongMs = 7_000;
+        }
         time.runMs(10_000);
 
         assertThat(dials).isZero();
+    }
+
+    @Test
+    void aLongRequestOnADeadConnectionGetsNoTimeForItsLength() {
+        Line line = lines.getFirst();
+        line.pongMs = NEVER;
+        line.ask(0, 400_000);
+        time.runMs(1_500);
+
+        assertThat(line.replaced).isTrue();
     }
 
     @Test
@@ -155,6 +166,9 @@ class SilenceWatchTest extends OnScriptedCluster {
         boolean replaced;
 
         void ask(long holdMs, int bodyBytes) {
+            if (waits.isEmpty()) {
+                watch.beforeFirst(bodyBytes);
+            }
             waits.add(new Wait(time.monotonicNs(), MILLISECONDS.toNanos(holdMs), bodyBytes));
             watch.onAsked(waits.size() == 1);
         }
@@ -172,6 +186,11 @@ class SilenceWatchTest extends OnScriptedCluster {
         @Override
         public boolean isCrowdedOut() {
             return crowdedOut;
+        }
+
+        @Override
+        public long bytesOnTheirWay() {
+            return lines.stream().flatMap(line -> line.waits.stream()).mapToLong(Wait::bodyBytes).sum();
         }
 
         @Override

@@ -30,6 +30,10 @@ public record Call(String path, Optional<byte[]> body, Optional<String> authoriz
         return new Call(path, body, authorization, mostBytes);
     }
 
+    int bodyBytes() {
+        return body.map(bytes -> bytes.length).orElse(0);
+    }
+
     /** How long a long poll lets the validator wait for news. */
     long holdNs() {
         Matcher hold = HOLD.matcher(path);

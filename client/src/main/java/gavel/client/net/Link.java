@@ -47,8 +47,7 @@ public final class Link {
         }
 
         SilenceWatch.Wait asWait() {
-            return new SilenceWatch.Wait(
-                    askedNs, call.holdNs(), call.body().map(body -> body.length).orElse(0));
+            return new SilenceWatch.Wait(askedNs, call.holdNs(), call.bodyBytes());
         }
     }
 
@@ -102,12 +101,12 @@ public final class Link {
      * before this has returned. Only entries get a notice.
      */
     public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
-        add(new Request(call, false, System.nanoTime(), onNotice, onReply, onFailure));
+        add(new Request(call, false, begin(call), onNotice, onReply, onFailure));
     }
 
     CompletableFuture<Reply> call(Call call, boolean repeatable) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        add(new Request(call, repeatable, System.nanoTime(), () -> {}, reply::complete, reply::completeExceptionally));
+        add(new Request(call, repeatable, begin(call), () -> {}, reply::complete, reply::completeExceptionally));
         return reply;
     }
 
@@ -121,6 +120,10 @@ public final class Link {
 
     boolean isReceiving(long longestGapNs) {
         return midReply && System.nanoTime() - readNs < longestGapNs;
+    }
+
+    long bytesOnTheirWay() {
+        return requests().mapToLong(request -> request.call().bodyBytes()).sum();
     }
 
     void suspect() {
@@ -170,6 +173,14 @@ public final class Link {
 
     void close() {
         lose(new IOException("the connection was closed"));
+    }
+
+    /** Returns the time of the request. */
+    private long begin(Call call) {
+        if (silence != null && waiting == 0) {
+            silence.beforeFirst(call.bodyBytes());
+        }
+        return System.nanoTime();
     }
 
     private void add(Request request) {
@@ -319,6 +330,11 @@ public final class Link {
         @Override
         public boolean isCrowdedOut() {
             return links.isLineFull();
+        }
+
+        @Override
+        public long bytesOnTheirWay() {
+            return links.bytesOnTheirWay();
         }
 
         @Override

@@ -171,6 +171,10 @@ public final class Links implements Transport {
         return redials;
     }
 
+    long bytesOnTheirWay() {
+        return links.values().stream().mapToLong(Link::bytesOnTheirWay).sum();
+    }
+
     boolean isLineFull() {
         return links.values().stream()
                         .filter(link -> link.isReceiving(SECOND_NS))

@@ -22,8 +22,11 @@ public final class SilenceWatch {
 
     private static final long RETRY_NS = MILLISECONDS.toNanos(1_000);
 
-    /** A ping waits behind the body that is being sent, here at a megabit a second. */
-    private static final long BYTE_NS = 8_000;
+    /** A ping would wait behind a longer body, so one goes ahead of it. */
+    private static final int SHORT_BODY_BYTES = 1_024;
+
+    /** The time to send a byte at 256 kbit/s. */
+    private static final long BYTE_NS = 32_000;
 
     /**
      * A request that has no answer yet.
@@ -45,6 +48,9 @@ public final class SilenceWatch {
 
         /** Whether honest replies fill the line, so that this connection may only be starved. */
         boolean isCrowdedOut();
+
+        /** The bodies of the unanswered requests on all the client's connections, which share its line. */
+        long bytesOnTheirWay();
 
         void ping();
 
@@ -80,6 +86,13 @@ public final class SilenceWatch {
     public void succeed(SilenceWatch replaced) {
         lagNs = replaced.pongPatienceNs();
         lagAtNs = transport.monotonicNs();
+    }
+
+    /** A request is about to be made, while no other is waiting. */
+    public void beforeFirst(int bodyBytes) {
+        if (!pinged && bodyBytes > SHORT_BODY_BYTES) {
+            ping();
+        }
     }
 
     /** A request was made, which is the {@code first} if no other is waiting. */
@@ -160,8 +173,8 @@ public final class SilenceWatch {
     }
 
     private long untilPongIsLateNs(List<Wait> waits, long nowNs) {
-        long sendingNs =
-                BYTE_NS * waits.stream().mapToInt(Wait::bodyBytes).max().orElse(0);
+        boolean isBehind = waits.stream().anyMatch(wait -> wait.bodyBytes() > SHORT_BODY_BYTES && wait.askedNs() - pingedNs < 0);
+        long sendingNs = isBehind ? BYTE_NS * connection.bytesOnTheirWay() : 0;
         return pingedNs + pongPatienceNs() + sendingNs - nowNs;
     }
 
