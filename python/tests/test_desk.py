@@ -69,6 +69,15 @@ def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
         auction.awards(timeout=0.1)
 
 
+def test_a_book_says_when_a_step_with_no_name_ranks_anew(market, desk):
+    auction = desk.auction(market.list("steps"))
+    steps = [{"lot": "first", "amount": amount, "quantity": 5} for amount in (9, 8)]
+    assert auction.set_book(steps).notes == []
+    assert "anew" in " ".join(auction.set_book(steps[1:]).notes)
+    assert [(bid.amount, bid.line) for bid in auction.book()] == [(8, 1)]
+    market.gavel("exchange cancel steps --reason Done")
+
+
 def set_before_the_close(market, desk, disclosure="public", seconds=5):
     """A close that comes first on a slow machine has shown nothing, so the next is later."""
     auction = desk.auction(market.list(f"{disclosure}-{seconds}", close=f"+{seconds}s", disclosure=disclosure))

@@ -2,19 +2,28 @@
 
 import hmac
 import json
-from datetime import datetime
+from datetime import datetime, timedelta
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
 from zoneinfo import ZoneInfo
 
 import pandas
+import polars
 import pytest
 
 from gavel_desk import BadInput, Declined, Desk, NeedsAttention, Unavailable, Unconfirmed
 
 ROW = {"lot": "first", "amount": 1}
 AUCTION = {"id": "00", "name": "day", "stage": "open", "closeNs": "1"}
+CONFIRMED = {"verdict": "confirmed", "placed": 1, "changed": 0, "withdrawn": 0, "unchanged": 0, "notes": []}
+START = datetime.fromisoformat("2027-03-02T00:00+01:00")
+STEPS = [
+    {"lot": "first", "amount": 9.5, "quantity": 30, "reference": "peak", "delivery_start": START},
+    {"lot": "first", "amount": 5.0, "quantity": 40, "reference": "base", "delivery_start": START},
+]
+CURVE = pandas.DataFrame(STEPS)
+STALE = CURVE.assign(delivery_start=START - timedelta(days=1))
 
 
 class StandIn(BaseHTTPRequestHandler):
@@ -27,7 +36,7 @@ class StandIn(BaseHTTPRequestHandler):
             self.reply(200, {"proof": proof}, self.server.after_proof)
             return
         self.server.paths.append(self.path)
-        self.rfile.read(int(self.headers.get("content-length", 0)))
+        self.server.body = self.rfile.read(int(self.headers.get("content-length", 0)))
         self.close_connection = True
         status, body = self.server.answer
         if status:
@@ -94,12 +103,57 @@ def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, 
         [("a", 1)],
         iter([]),
         pandas.DataFrame([["a", 1, 2]], columns=["lot", "amount", "amount"]),
-        pandas.DataFrame([ROW]).set_index(["lot", "amount"]),
+        pandas.DataFrame([ROW])[[]],
+        polars.DataFrame([ROW]).lazy(),
+        None,
     ],
 )
 def test_what_is_no_book_withdraws_nothing(server, auction, rows):
     with pytest.raises(BadInput):
         auction.set_book(rows)
+    assert server.paths == ["/api/overview"]
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        CURVE.set_index("lot"),
+        CURVE.set_index("reference"),
+        CURVE.set_index("delivery_start"),
+        CURVE.set_index(["lot", "reference"], drop=False),
+        CURVE.set_index("reference", append=True),
+        CURVE.set_index(list(CURVE.columns)),
+        CURVE.set_axis([7, 7]),
+        polars.DataFrame(STEPS),
+    ],
+)
+def test_a_frame_gives_the_same_rows_whatever_is_in_its_index(server, auction, frame):
+    auction._deliveries = {"first": {"delivery_start": START}}
+    server.answer = 200, CONFIRMED
+    auction.set_book(frame)
+    assert json.loads(server.body)["rows"] == [
+        {"number": 0, "lot": "first", "amount": "9.50", "quantity": "30", "reference": "peak"},
+        {"number": 1, "lot": "first", "amount": "5.00", "quantity": "40", "reference": "base"},
+    ]
+
+
+@pytest.mark.parametrize(
+    ("frame", "cause"),
+    [
+        (STALE.set_index("delivery_start"), "row 0, column delivery_start: the lot is listed with"),
+        (STALE.set_index(["lot", "delivery_start"]), "row 0, column delivery_start: the lot is listed with"),
+        (STALE.set_index("delivery_start").rename_axis(None), "the index has no name.*rename_axis"),
+        (STALE.set_index("delivery_start").rename_axis("hour"), "the index has 'hour'.*rename_axis"),
+        (CURVE.set_index(STALE.delivery_start), "row 0 has the delivery_start 2027-03-02.*index has 2027-03-01"),
+        (CURVE.drop(columns="lot").set_index([CURVE.lot, CURVE.reference.rename("lot")]), "row 0 has the lot first"),
+        (CURVE.pivot(index="lot", columns="reference"), "several levels"),
+        (polars.DataFrame(STEPS).with_columns(price=1), "row 0, column price"),
+    ],
+)
+def test_nothing_in_a_frame_is_passed_over(server, auction, frame, cause):
+    auction._deliveries = {"first": {"delivery_start": START}}
+    with pytest.raises(BadInput, match=cause):
+        auction.set_book(frame)
     assert server.paths == ["/api/overview"]
 
 
@@ -127,8 +181,9 @@ def test_a_book_in_doubt_is_not_listed(server, auction, state, doubt):
         auction.book()
 
 
-def test_a_void_bid_is_not_listed_after_the_result(server, auction):
-    bids = [{"state": "revealed", "status": status} for status in ("revoked", "suspended", "lot_withdrawn")]
+def test_a_bid_that_could_not_win_is_not_listed_after_the_result(server, auction):
+    statuses = "revoked", "suspended", "lot_withdrawn", "unfunded", "over_deposit", "unopenable"
+    bids = [{"state": "revealed", "status": status} for status in statuses]
     server.answer = 200, {"auction": AUCTION, "bids": bids, "caveats": {"alerts": []}}
     assert auction.book() == []
 
@@ -146,7 +201,7 @@ def test_a_generator_that_is_given_again_withdraws_nothing(server, auction):
 def test_the_two_hours_of_one_name_are_told_apart(server, auction):
     auction._deliveries = {"first": {"delivery_start": datetime.fromisoformat("2027-10-31T02:00+02:00")}}
     summer = datetime(2027, 10, 31, 2, tzinfo=ZoneInfo("Europe/Berlin"))
-    server.answer = 200, {"verdict": "confirmed", "placed": 1, "changed": 0, "withdrawn": 0, "unchanged": 0}
+    server.answer = 200, CONFIRMED
     assert auction.set_book([ROW | {"delivery_start": summer}]).placed == 1
     for other in (summer.replace(fold=1), summer.replace(tzinfo=None)):
         with pytest.raises(BadInput, match="the lot is listed with"):

@@ -98,9 +98,8 @@ class Auction:
         if answer["verdict"] != "confirmed":
             error = NeedsAttention if answer["verdict"] == "needs_attention" else Unconfirmed
             raise error("\n".join(answer["reasons"]))
-        return Booked(
-            answer.get("commit"), answer["placed"], answer["changed"], answer["withdrawn"], answer["unchanged"]
-        )
+        counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
+        return Booked(commit=answer.get("commit"), notes=answer["notes"], **counts)
 
     def withdraw_all(self) -> Booked:
         """Sets the empty book."""
@@ -121,8 +120,7 @@ class Auction:
         return [
             Bid(**self._bid(bid))
             for bid in answer["bids"]
-            if bid["state"] in ("acknowledged", "revealed")
-            and bid.get("status") not in ("revoked", "suspended", "lot_withdrawn")
+            if bid["state"] == "acknowledged" or (bid["state"] == "revealed" and bid["status"] in ("won", "lost"))
         ]
 
     def statement(self) -> Statement:

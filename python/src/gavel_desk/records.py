@@ -31,7 +31,7 @@ class Bid(OnLot):
     """With a `quantity` in MW, `amount` is the price for each MWh. There is no `deposit` under a credit limit.
 
     `amount` is None if a program sealed the bid so that the key cannot read it.
-    `line` is a number, or 32 hex digits for a further bid whose line Gavel chose.
+    `line` is a number, or 32 hex digits if it follows from the reference.
     """
 
     amount: Decimal | None
@@ -63,13 +63,17 @@ class Statement:
 
 @dataclass(frozen=True)
 class Booked:
-    """A book that stands. `commit` is the slot whose receipt proves it, or None if nothing had to be sent."""
+    """A book that stands. `commit` is the slot whose receipt proves it, or None if nothing had to be sent.
+
+    `notes` tell of such things as steps that have moved to other lines, and so rank anew.
+    """
 
     commit: str | None
     placed: int
     changed: int
     withdrawn: int
     unchanged: int
+    notes: list[str]
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """Turns Python's values into the exact text that the desk takes. The auction's rules are the desk's to check."""
 
 import re
-from collections.abc import Callable, Iterable, Mapping, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from datetime import UTC, datetime
 from decimal import Decimal
 from numbers import Integral
@@ -18,13 +18,24 @@ class Frame(Protocol):
     @property
     def columns(self) -> Any: ...
 
+    @property
+    def index(self) -> Any: ...
+
     def itertuples(self, *, index: bool, name: None) -> Iterable[tuple[Any, ...]]: ...
 
 
-Rows = Iterable[Mapping[str, object] | Bid] | Frame
+@runtime_checkable
+class PolarsFrame(Protocol):
+    """What is needed of a polars DataFrame, which has no index."""
+
+    def to_dicts(self) -> list[dict[str, Any]]: ...
+
+
+Rows = Iterable[Mapping[str, object] | Bid] | Frame | PolarsFrame
 Deliveries = Callable[[str], Mapping[str, object] | None]
 
 _MOST_MISTAKES_SHOWN = 20
+_INDEX_REMEDY = "Give it a column's name with rename_axis(), or drop it with reset_index(drop=True)"
 _WRITTEN = re.compile(r"-?[0-9]+(\.[0-9]{1,2})?")
 _PRINTED = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-]?[0-9]{1,2})?", re.IGNORECASE)
 
@@ -34,7 +45,7 @@ def encode(rows: Rows, deliveries: Deliveries) -> list[dict[str, object]]:
     encoded = [_encode_row(number, row, deliveries, mistakes) for number, row in enumerate(_each(rows))]
     if not encoded and not (isinstance(rows, Sized) and len(rows) == 0):
         raise BadInput(
-            "nothing was sent: this gave no rows, as a generator does that is used up, or a DataFrame with no columns."
+            "nothing was sent: this gave no rows, as a generator does that is used up."
             " To repeat a book, keep its rows in a list. To withdraw every bid, call withdraw_all()"
         )
     if mistakes:
@@ -45,14 +56,36 @@ def encode(rows: Rows, deliveries: Deliveries) -> list[dict[str, object]]:
 
 
 def _each(rows: Rows) -> Iterable[object]:
-    if isinstance(rows, str | Mapping):
-        raise BadInput(f"nothing was sent: a book is a list of rows or a DataFrame, not a {type(rows).__name__}")
-    if not isinstance(rows, Frame):
-        return rows
-    columns = list(rows.columns)
+    if isinstance(rows, PolarsFrame):
+        return rows.to_dicts()
+    if isinstance(rows, Frame):
+        return _frame_rows(rows)
+    if isinstance(rows, str | Mapping) or not isinstance(rows, Iterable):
+        raise BadInput(
+            f"nothing was sent: a book is a list of rows or a DataFrame, not a {type(rows).__name__}"
+            + (". Call its collect() first" if hasattr(rows, "collect") else "")
+        )
+    return rows
+
+
+def _frame_rows(frame: Frame) -> Iterator[dict[object, object]]:
+    """Each named level of the index is a column. A level with no name may hold only row numbers."""
+    columns, names = list(frame.columns), list(frame.index.names)
+    if frame.columns.nlevels > 1:
+        raise BadInput("nothing was sent: the columns have several levels. Give them one, as stack() or droplevel() do")
     if len(set(columns)) < len(columns):
         raise BadInput(f"nothing was sent: a column comes twice in {columns}")
-    return (dict(zip(columns, cells, strict=True)) for cells in rows.itertuples(index=False, name=None))
+    if unknown := [name for name in names if name not in (None, *_COLUMNS, *_DELIVERY)]:
+        raise BadInput(f"nothing was sent: the index has {unknown[0]!r}, which is no column of a book. {_INDEX_REMEDY}")
+    levels = [frame.index.get_level_values(level) for level in range(len(names))]
+    for number, (cells, *labels) in enumerate(zip(frame.itertuples(index=True, name=None), *levels, strict=True)):
+        row = dict(zip(columns, cells[1:], strict=True))
+        for name, label in zip(names, labels, strict=True):
+            if name is None and not isinstance(label, Integral):
+                raise BadInput(f"nothing was sent: the index has no name, and holds {label}. {_INDEX_REMEDY}")
+            if name is not None and str(row.setdefault(name, label)) != str(label):
+                raise BadInput(f"nothing was sent: row {number} has the {name} {row[name]}, but its index has {label}")
+        yield row
 
 
 def _encode_row(number: int, row: object, deliveries: Deliveries, mistakes: list[str]) -> dict[str, object]:
