@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamReader;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.io.IOUtils;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class XlsxGrids {
     private static final long MAX_UNPACKED_BYTES = 128 << 20;
     static final int MAX_COLUMNS = 256;
+
+    private static final String STRICT = "http://purl.oclc.org/ooxml/spreadsheetml/main";
 
     /** What a spreadsheet keeps and shows. Past that, a stored 0.1 + 0.2 has only noise. */
     private static final MathContext SHOWN_DIGITS = new MathContext(15);
@@ -67,7 +70,7 @@ final class XlsxGrids {
                 throw new IllegalArgumentException("it is a zip file but no xlsx workbook: save it as xlsx or CSV");
             }
             styled = hasStyles(zip);
-            Parts.scan(zip, List.of(calculation, formats, conditional, unclear, marked));
+            Parts.scan(zip, List.of(XlsxGrids::refuseStrict, calculation, formats, conditional, unclear, marked));
             if (!formats.wordedStyles().isEmpty()) {
                 worded = new WordedCells(formats.wordedStyles());
                 Parts.scan(zip, List.of(worded));
@@ -86,6 +89,13 @@ final class XlsxGrids {
                 .filter(sheet -> sheet.getVisibility() == SheetVisibility.VISIBLE)
                 .map(sheet -> new Grid(Texts.quote(sheet.getName()), Optional.empty(), () -> lines(sheet, usual)))
                 .toList();
+    }
+
+    /** The xlsx library finds no worksheet in such a one. */
+    private static void refuseStrict(String part, String element, XMLStreamReader xml) {
+        if (element.equals("workbook") && STRICT.equals(xml.getNamespaceURI())) {
+            throw new IllegalArgumentException("it is a Strict Open XML workbook: save it as an ordinary xlsx file or as CSV");
+        }
     }
 
     private static void checkUnpackedSize(ZipFile zip) throws IOException {

@@ -190,6 +190,15 @@ class SheetTest {
     }
 
     @Test
+    void aStrictWorkbookIsToldHowToBeSaved() throws IOException {
+        Map<String, String> parts = Workbooks.parts(rawWorkbook("", "", texts("lot", "amount"), texts("a", "5")));
+        parts.replaceAll((_, part) -> part.replaceAll(
+                "http://schemas.openxmlformats.org/(spreadsheetml|officeDocument)/2006/", "http://purl.oclc.org/ooxml/$1/"));
+        assertThatThrownBy(() -> read(zip(parts)))
+                .hasMessageContainingAll("Strict Open XML", "save it as an ordinary xlsx file or as CSV");
+    }
+
+    @Test
     void anotherKindOfWorkbookIsToldHowToBeSaved() throws IOException {
         byte[] strict = rawWorkbook("", "", texts("lot", "amount"), "<c t=\"d\"><v>2027-03-01</v></c>");
         assertThatThrownBy(() -> read(strict)).hasMessageContaining("save it as an ordinary xlsx file or as CSV");
