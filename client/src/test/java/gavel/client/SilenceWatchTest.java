@@ -190,7 +190,10 @@ class SilenceWatchTest extends OnScriptedCluster {
 
         @Override
         public long bytesOnTheirWay() {
-            return lines.stream().flatMap(line -> line.waits.stream()).mapToLong(Wait::bodyBytes).sum();
+            return lines.stream()
+                    .flatMap(line -> line.waits.stream())
+                    .mapToLong(Wait::bodyBytes)
+                    .sum();
         }
 
         @Override

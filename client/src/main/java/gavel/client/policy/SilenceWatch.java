@@ -173,7 +173,8 @@ public final class SilenceWatch {
     }
 
     private long untilPongIsLateNs(List<Wait> waits, long nowNs) {
-        boolean isBehind = waits.stream().anyMatch(wait -> wait.bodyBytes() > SHORT_BODY_BYTES && wait.askedNs() - pingedNs < 0);
+        boolean isBehind =
+                waits.stream().anyMatch(wait -> wait.bodyBytes() > SHORT_BODY_BYTES && wait.askedNs() - pingedNs < 0);
         long sendingNs = isBehind ? BYTE_NS * connection.bytesOnTheirWay() : 0;
         return pingedNs + pongPatienceNs() + sendingNs - nowNs;
     }

@@ -94,7 +94,8 @@ final class XlsxGrids {
     /** The xlsx library finds no worksheet in such a one. */
     private static void refuseStrict(String part, String element, XMLStreamReader xml) {
         if (element.equals("workbook") && STRICT.equals(xml.getNamespaceURI())) {
-            throw new IllegalArgumentException("it is a Strict Open XML workbook: save it as an ordinary xlsx file or as CSV");
+            throw new IllegalArgumentException(
+                    "it is a Strict Open XML workbook: save it as an ordinary xlsx file or as CSV");
         }
     }
 

@@ -193,7 +193,8 @@ class SheetTest {
     void aStrictWorkbookIsToldHowToBeSaved() throws IOException {
         Map<String, String> parts = Workbooks.parts(rawWorkbook("", "", texts("lot", "amount"), texts("a", "5")));
         parts.replaceAll((_, part) -> part.replaceAll(
-                "http://schemas.openxmlformats.org/(spreadsheetml|officeDocument)/2006/", "http://purl.oclc.org/ooxml/$1/"));
+                "http://schemas.openxmlformats.org/(spreadsheetml|officeDocument)/2006/",
+                "http://purl.oclc.org/ooxml/$1/"));
         assertThatThrownBy(() -> read(zip(parts)))
                 .hasMessageContainingAll("Strict Open XML", "save it as an ordinary xlsx file or as CSV");
     }
