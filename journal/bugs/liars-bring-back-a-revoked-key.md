@@ -1,4 +1,4 @@
-# Liars had a bid sealed under a revoked key (partly open)
+# Liars had a bid sealed under a revoked key
 
 **Found by** an independent model tester of secrecy.
 
@@ -6,10 +6,14 @@
 
 **Cause.** A listing's key is believed from 2q - n validators, and the latest answer replaces what the folder knew.
 
-**Fix.** A folder seals nothing under an older key in a listing where it has a receipt under a newer one, unless a quorum has shown that one revoked. The command exits with 3.
+**First fix.** In 5.0.0 a folder sealed nothing under an older key in a listing where it had a receipt under a newer one. A listing's first bid has no such receipt, and the same tester got past that guard in four runs of five, with liars who also called the newer key revoked.
 
-**Cost.** If a revocation brings in a key with a lower number in the folder, nothing can be sent until a quorum has been read.
+**Fix.** No validator is believed about who may read a bid. If the folder has a newer key than the one that the auction takes, the entry is signed with the older, and its r comes from both.
 
-**Still open.** A listing's first bid has no such receipt. And the same tester got past the guard in four runs of five, with liars who also called the newer key revoked. Both need a quorum's word on the key, which was not attempted.
+The first proposal took r from the newest key alone. That is unsafe with no liar at all: "newest" is the order of the key files, and a trader who adds an old key last, to read an old auction, would seal under the thief's.
+With both, a wrong order only hides amounts from machines that lack one of the two.
 
-**Tests.** The last three of `MisledFolderTest`, of which the last is marked.
+A machine that lacks the newest key sees those bids without amounts, and reads them once it has the key. Bids with different readers are never linked, or the older key would read through the link.
+A machine that has only the revoked key cannot be protected, since it has no secret that the thief lacks.
+
+**Test.** `NewerKeyTest`.

@@ -67,6 +67,8 @@ final class Weather implements SocketWatcher {
         FULL,
         /** Asked for a receipt, they fail. */
         NO_LOOKUPS,
+        /** Only two of the four answer a question about an auction that names its id. */
+        FEW_CONFIRM,
         /** They answer everything, and say that they hear no quorum. */
         STALE,
         /** As many as may lie give a time a year ahead, list no true entry, and list those that were held. */
@@ -155,6 +157,9 @@ final class Weather implements SocketWatcher {
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
                 || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
                 || (unlisted && read.matches())
+                || (faults.contains(Fault.FEW_CONFIRM)
+                        && validator > 2
+                        && address.matches("/v1/auctions/\\w{64}(\\?.*)?"))
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
         if (fails && traderIsIn("tryAgain")) {
             // It gives up now, as it would in the end.

@@ -51,6 +51,18 @@ class ReaderTest extends OnScriptedCluster {
         assertThat(reader.auction("day")).succeedsWithin(SOON).isEqualTo(TRUE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aCancellationTakesAQuorumsWord(int missing) {
+        AuctionInfo cancelled = info(Stage.CANCELLED);
+        servers.script = asked ->
+                asked.reply(asked.validator() <= servers.cluster.quorum() - missing ? cancelled : info(Stage.SETTLED));
+
+        assertThat(reader.cancellation(cancelled).handle((_, failure) -> failure == null))
+                .succeedsWithin(SOON)
+                .isEqualTo(missing == 0);
+    }
+
     @Test
     void liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks() {
         QuorumWatch watch = new QuorumWatch(reader, 0);

@@ -74,8 +74,7 @@ class OutageFoldersTest {
                 .containsPattern("tied +120.00 .* excluded")
                 .contains("bid of 120.00 on tied", "was not sent")
                 .containsPattern("tied +200.00 .* acknowledged");
-        assertThat(before.exit()).isOne();
-        assertThat(list("anna").text()).contains("was not sent");
+        admin.refused("bid list --auction open" + as("anna"), 1, "was not sent");
         assertThat(list(otherMachineOf("anna")).text()).doesNotContain("120.00");
     }
 

@@ -31,7 +31,7 @@ public sealed interface Fact {
     record Sealed(Entries entry, String lot, Optional<Ask> amount, String reference, Origin origin) implements Fact {}
 
     /**
-     * An entry that validators showed. If the folder lacked its key, it may get that later and read the amount then.
+     * An entry that validators showed. If the folder lacked a key to read its amount, it may get that later.
      *
      * @param linked the key in its link, if it has one and could be read
      */

@@ -27,14 +27,8 @@ final class Keys {
 
     /** The one that last worked, and then the newest first: the exchange may not have changed to that yet. */
     List<SigningKey> all() {
-        if (keys.isEmpty()) {
-            reload();
-        }
-        if (keys.isEmpty()) {
-            throw new IllegalArgumentException(folder.path() + " holds no key");
-        }
         Optional<VerifyingKey> first = working;
-        return keys.stream()
+        return newestFirst().stream()
                 .sorted(Comparator.comparing(key -> !first.equals(Optional.of(key.verifyingKey()))))
                 .toList();
     }
@@ -47,22 +41,15 @@ final class Keys {
         return all().stream().filter(key -> key.verifyingKey().equals(wanted)).findFirst();
     }
 
-    /**
-     * Throws if the listing has taken a newer key, which it has not put out. The validators that name a listing's key may all be
-     * liars, and the older one may be a thief's.
-     */
-    void requireNoNewerInUse(SigningKey named, Words listing) {
+    /** In the folder's order, whichever has worked. */
+    List<SigningKey> newestFirst() {
         if (keys.isEmpty()) {
             reload();
         }
-        if (keys.stream()
-                .map(SigningKey::verifyingKey)
-                .takeWhile(key -> !key.equals(named.verifyingKey()))
-                .anyMatch(listing::hasReceiptUnder)) {
-            throw new ClusterException(
-                    false,
-                    "nothing was sent or stored: validators name an older key than the one that has this auction's receipts");
+        if (keys.isEmpty()) {
+            throw new IllegalArgumentException(folder.path() + " holds no key");
         }
+        return keys;
     }
 
     /** Asks with each key until one is not refused. */

@@ -126,15 +126,15 @@ record ListingRead(Trader trader, AuctionInfo auction) {
     }
 
     private void readBackWithNewKeys() {
-        List<Word> readable = trader.stores.look(() -> store().words().lackedKey().stream()
-                .filter(word -> store().words().terms().isPresent()
-                        && trader.keys.find(word.entry.key(0)).isPresent())
-                .toList());
-        if (!readable.isEmpty()) {
-            List<Fact.Found> found =
-                    trader.sealing(auction.id()).readBack(Word.bytes(readable), trader.keys.all(), terms().listing());
+        int keys = trader.keys.all().size();
+        List<Word> unread =
+                trader.stores.look(() -> store().words().terms().isPresent() && store().takeUntriedKeys(keys)
+                        ? store().words().unread().toList()
+                        : List.of());
+        if (!unread.isEmpty()) {
+            List<Fact.Found> found = trader.sealing(auction.id()).readBack(Word.bytes(unread), terms().listing());
             var _ = trader.stores.look(() -> {
-                found.forEach(store()::learn);
+                found.stream().filter(it -> it.amount().isPresent()).forEach(store()::learn);
                 return found;
             });
         }
@@ -220,7 +220,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         if (found.entries().count() > 0 || found.shortfall().isEmpty()) {
             Listing listing = Futures.join(terms).listing();
             if (found.hasLines()) {
-                facts.addAll(trader.sealing(auction.id()).readBack(found.entries(), trader.keys.all(), listing));
+                facts.addAll(trader.sealing(auction.id()).readBack(found.entries(), listing));
             }
         }
         return trader.stores.look(() -> {

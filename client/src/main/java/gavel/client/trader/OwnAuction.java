@@ -124,7 +124,7 @@ final class OwnAuction {
                         trader.name() + " is not admitted to " + info().name()
                                 + ": the exchange suspended it from that auction, or enrolled it after the close"))
                 .key();
-        SigningKey key = trader.keys
+        return trader.keys
                 .find(taken)
                 .or(() -> {
                     trader.keys.reload();
@@ -132,8 +132,6 @@ final class OwnAuction {
                 })
                 .orElseThrow(() -> new IllegalArgumentException(
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
-        trader.keys.requireNoNewerInUse(key, store.words());
-        return key;
     }
 
     Setting setting(Survey.Reading reading, Timing timing) {

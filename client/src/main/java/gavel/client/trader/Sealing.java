@@ -12,7 +12,9 @@ import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -24,8 +26,14 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The one place where a trader's entries are sealed, and where those of its other machines are read back. */
-record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepared>, Entries> signer) {
+/**
+ * The one place where a trader's entries are sealed, and where those of its other machines are read back.
+ *
+ * @param keys the folder's, newest first
+ */
+record Sealing(
+        Cluster cluster, Digest auction, int shard, List<SigningKey> keys, Function<List<Prepared>, Entries> signer) {
+    private static final Domain TWO_KEYS = new Domain("reader-of-two-keys");
     private static final int TOGETHER = 64;
     private static final int PRACTICE_RUNS = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -45,18 +53,15 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     record Book(List<Fact.Sealed> members, Entries commit) {}
 
     List<Fact.Sealed> seal(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
-        List<SigningKey> keys = List.of(key);
-        return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, keys, terms, writeOnly))));
+
+        return inRuns(drafts, run -> facts(run, signer.apply(prepare(run, key, terms, writeOnly))));
     }
 
-    private List<Prepared> prepare(
-            List<Draft> drafts, SigningKey key, List<SigningKey> keys, Terms terms, boolean writeOnly) {
+    private List<Prepared> prepare(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
         var prepared = new IdentityHashMap<Draft, Prepared>();
         drafts.stream()
-                .collect(Collectors.groupingBy(draft -> writeOnly
-                        || draft.original()
-                                .filter(word -> keys.stream().allMatch(any -> isWriteOnly(word, any)))
-                                .isPresent()))
+                .collect(Collectors.groupingBy(draft ->
+                        writeOnly || draft.original().filter(this::isWriteOnly).isPresent()))
                 .forEach((hidden, alike) -> {
                     Iterator<Prepared> entries = new Sealer(cluster, auction)
                             .prepare(values(alike, key, terms), hidden, RANDOM)
@@ -66,11 +71,49 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
         return drafts.stream().map(prepared::get).toList();
     }
 
-    private boolean isWriteOnly(Word word, SigningKey key) {
+    private boolean isWriteOnly(Word word) {
         return !word.isWithdrawal()
-                && new Sealer(cluster, word.listing.auction())
-                        .read(key, word.entry)
-                        .contains(Content.NONE);
+                && bidKeys(word.listing.auction(), word.entry).getFirst().isEmpty();
+    }
+
+    /**
+     * The validators that name a listing's key may all be liars, and that key a thief's. So if the folder has a newer one, it takes
+     * both to read the entry. The newer alone would not do, since key files may have been added in any order.
+     */
+    private Sealer.Bidder bidder(SigningKey key) {
+        return new Sealer.Bidder(key, shard, reader(key, keys.getFirst()));
+    }
+
+    private static SigningKey reader(SigningKey signer, SigningKey newest) {
+        return signer.verifyingKey().equals(newest.verifyingKey())
+                ? signer
+                : SigningKey.fromSeed(TWO_KEYS.hash(Digest.fromBytes(signer.seed()), Digest.fromBytes(newest.seed()))
+                        .bytes());
+    }
+
+    /** Tries each key as the one that was the newest in the folder that sealed an entry. */
+    private List<Optional<BidKey>> bidKeys(Digest listing, Entries entries) {
+        List<Optional<BidKey>> found = new ArrayList<>(Collections.nCopies(entries.count(), Optional.empty()));
+        for (SigningKey signer : keys) {
+            for (SigningKey newest : keys) {
+                List<Integer> unread = IntStream.range(0, entries.count())
+                        .filter(i -> found.get(i).isEmpty()
+                                && entries.isSealed(i)
+                                && entries.key(i).equals(signer.verifyingKey()))
+                        .boxed()
+                        .toList();
+                if (!unread.isEmpty()) {
+                    Iterator<Optional<BidKey>> read = new Sealer(cluster, listing)
+                            .bidKeys(
+                                    reader(signer, newest),
+                                    Entries.concat(
+                                            unread.stream().map(entries::only).toList()))
+                            .iterator();
+                    unread.forEach(i -> found.set(i, read.next()));
+                }
+            }
+        }
+        return found;
     }
 
     Book sealBook(List<Draft> drafts, SigningKey key, Terms terms, boolean writeOnly) {
@@ -79,11 +122,11 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     }
 
     Entries commitAlone(Entries member, SigningKey key) {
-        return new Sealer(cluster, auction).commitEmptyBook(new Sealer.Bidder(key, shard), member, RANDOM);
+        return new Sealer(cluster, auction).commitEmptyBook(bidder(key), member, RANDOM);
     }
 
     private List<Sealer.Value> values(List<Draft> drafts, SigningKey key, Terms terms) {
-        Sealer.Bidder bidder = new Sealer.Bidder(key, shard);
+        Sealer.Bidder bidder = bidder(key);
         return drafts.stream()
                 .map(draft -> new Sealer.Value(
                         bidder,
@@ -107,23 +150,19 @@ record Sealing(Cluster cluster, Digest auction, int shard, Function<List<Prepare
     }
 
     /** It leaves out what no tally would look at. */
-    List<Fact.Found> readBack(Entries entries, List<SigningKey> keys, Listing listing) {
-        Sealer sealer = new Sealer(cluster, auction);
+    List<Fact.Found> readBack(Entries entries, Listing listing) {
         List<Entries> sound = IntStream.range(0, entries.count())
                 .filter(i -> !entries.isOld() && entries.lot(i) < listing.lots().size())
                 .mapToObj(entries::only)
                 .toList();
         return inRuns(sound, run -> {
             Entries all = Entries.concat(run);
-            List<List<Optional<BidKey>>> byKey =
-                    keys.stream().map(key -> sealer.bidKeys(key, all)).toList();
+            List<Optional<BidKey>> bidKeys = bidKeys(auction, all);
             return IntStream.range(0, run.size())
                     .mapToObj(i -> found(
                             run.get(i),
                             listing.lots().get(all.lot(i)),
-                            byKey.stream()
-                                    .flatMap(bidKeys -> bidKeys.get(i).stream())
-                                    .findFirst(),
+                            bidKeys.get(i),
                             keys.stream().noneMatch(key -> key.verifyingKey().equals(all.key(i)))));
         });
     }

@@ -69,6 +69,9 @@ final class Stores {
         private final List<Word> unwritten = new ArrayList<>();
         private Optional<String> oldDamage = Optional.empty();
         private long caughtUp = -1;
+
+        /** The most keys that the entries have been read back with. One has read all that it can as they were found. */
+        private int keysTried = 1;
         /** What was last read from the outbox. Its writer may not have synced it yet, and takes it out again if that fails. */
         private List<Fact> perhapsUnsynced = List.of();
 
@@ -104,6 +107,13 @@ final class Stores {
                 }
             }
             return words;
+        }
+
+        /** Whether the folder now has keys that this process has not tried on its entries. It says so once. Only inside a look. */
+        boolean takeUntriedKeys(int keys) {
+            boolean hasMore = keys > keysTried;
+            keysTried = keys;
+            return hasMore;
         }
 
         /** Only inside a look. */

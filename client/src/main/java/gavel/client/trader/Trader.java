@@ -193,7 +193,11 @@ public final class Trader {
 
     Sealing sealing(Digest auction) {
         return new Sealing(
-                client.cluster(), auction, shard, entries -> sender(auction).sign(entries));
+                client.cluster(),
+                auction,
+                shard,
+                keys.newestFirst(),
+                entries -> sender(auction).sign(entries));
     }
 
     Moment given() {

@@ -48,7 +48,6 @@ final class Words {
     private final Sets sets = new Sets();
     private final Set<Word> unproven = new LinkedHashSet<>();
 
-    private final Set<Word> lackedKey = new HashSet<>();
     private final Set<VerifyingKey> voided = new HashSet<>();
     private final Set<String> withdrawnLots = new HashSet<>();
     private Optional<Terms> terms = Optional.empty();
@@ -198,7 +197,7 @@ final class Words {
         }
         var _ = slots();
         Predicate<Word> isSwept = word -> word.isInSet() && word.precedence.revision() < horizon;
-        Stream.of(bySlot.values(), unproven, lackedKey).forEach(words -> words.removeIf(isSwept));
+        Stream.of(bySlot.values(), unproven).forEach(words -> words.removeIf(isSwept));
         sets.forgetBelow(horizon);
         LineIndex all = lines;
         lines = newIndex();
@@ -261,9 +260,10 @@ final class Words {
         return unproven;
     }
 
-    /** Those that were found while the folder lacked their key. */
-    Collection<Word> lackedKey() {
-        return lackedKey;
+    /** The bids of other folders whose amounts could not be read. */
+    Stream<Word> unread() {
+        return Stream.concat(all().stream(), sets.staged().stream())
+                .filter(word -> !word.isWithdrawal() && word.amount.isEmpty());
     }
 
     /** The entries whose slots begin with these hex digits. */
@@ -317,7 +317,6 @@ final class Words {
                 if (!word.isOwn()) {
                     falseLinks.add(word, found);
                 }
-                var _ = found.lackedKey() ? lackedKey.add(word) : lackedKey.remove(word);
             }
             case Fact.Receipts(CertifiedHeader certificate, List<Fact.Leaf> leaves) ->
                 leaves.forEach(leaf -> learn(leaf.slot(), word -> {

@@ -89,4 +89,21 @@ class JournalTest {
         assertThat(journal.flush()).isEmpty();
         assertThat(new Journal(file()).unread()).isEqualTo(facts(2));
     }
+
+    /** A link to itself fails as a missing permission does, and for root too. */
+    @Test
+    void aFileThatCannotBeLookedAtIsNotTakenForAnEmptyOne() throws IOException {
+        byte[] whole = written(1);
+        Files.delete(file());
+        Files.createSymbolicLink(file(), file());
+        Journal reader = new Journal(file());
+
+        assertThat(reader.unread()).isEmpty();
+        assertThat(reader.unreadable()).isPresent();
+
+        Files.delete(file());
+        Files.write(file(), whole);
+        assertThat(reader.unread()).isEqualTo(facts(1));
+        assertThat(reader.unreadable()).isEmpty();
+    }
 }

@@ -1,13 +1,7 @@
 package gavel.client.trader;
 
-import static gavel.client.trader.PaperAuction.place;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.client.ClusterException;
-import gavel.client.trader.PaperAuction.Machine;
-import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
@@ -16,16 +10,13 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seven liars are enough to answer a read of the auctions or of the account. What the folder knows must outweigh them. */
+/** Seven liars are enough to answer a read of the auctions. What the folder knows must outweigh them. */
 class MisledFolderTest {
     private static final Digest MONDAY = new Digest(1, 0, 0, 0);
     private static final Digest TUESDAY = new Digest(2, 0, 0, 0);
 
     private final Path folder;
-    private final PaperAuction auction = new PaperAuction();
-    private final Machine machine = auction.machine();
 
     MisledFolderTest(@TempDir Path folder) {
         this.folder = folder;
@@ -53,50 +44,6 @@ class MisledFolderTest {
     void aTruePostponementIsBelieved() {
         assertThat(listingsOfTuesday(monday("day", Stage.OPEN), monday("day", Stage.CANCELLED)))
                 .containsExactly(MONDAY, TUESDAY);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a cancellation is believed with no proof", withExceptions = AssertionError.class)
-    void aFolderThatHearsOnlyTheLieIsNotMisled() {
-        assertThat(listingsOfTuesday(monday("day", Stage.CANCELLED))).containsExactly(TUESDAY);
-    }
-
-    @Test
-    void aListingWithAReceiptUnderANewKeyDoesNotGoBackToTheOldOne() {
-        Keys keys = bidWithANewKey();
-        assertThatThrownBy(() -> keys.requireNoNewerInUse(machine.keys.getFirst(), present()))
-                .isInstanceOf(ClusterException.class);
-        assertThatCode(() -> keys.requireNoNewerInUse(auction.key, present())).doesNotThrowAnyException();
-    }
-
-    @Test
-    void unlessTheNewOneWasRevoked() {
-        Keys keys = bidWithANewKey();
-        auction.revokeKey();
-        assertThatCode(() -> keys.requireNoNewerInUse(machine.keys.getFirst(), present()))
-                .doesNotThrowAnyException();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a listing's key is believed with no proof", withExceptions = AssertionError.class)
-    void norDoesALaterListing() {
-        Keys keys = bidWithANewKey();
-        auction.postpone();
-        assertThatThrownBy(() -> keys.requireNoNewerInUse(machine.keys.getFirst(), present()))
-                .isInstanceOf(ClusterException.class);
-    }
-
-    private Keys bidWithANewKey() {
-        AccountFolder account = AccountFolder.create(folder.resolve("hydro"), "hydro", auction.key);
-        auction.changeKey();
-        account.addKey(auction.key);
-        machine.keys.add(auction.key);
-        machine.send(place("north", 100));
-        return new Keys(account);
-    }
-
-    private Words present() {
-        return machine.setting(Way.CONFIRMED).view().present();
     }
 
     /** As a new process finds them, once the folder has heard each of these. */

@@ -377,7 +377,8 @@ final class PaperAuction {
             if (!planned.isClean()) {
                 throw new NothingSent(planned.mistakes(), planned.unallowed());
             }
-            Sealing sealing = new Sealing(CLUSTER, setting.view().present().auction(), 0, Prepared::signed);
+            Sealing sealing =
+                    new Sealing(CLUSTER, setting.view().present().auction(), 0, keys.reversed(), Prepared::signed);
             Optional<Sealing.Book> book = Optional.of(planned.drafts())
                     .filter(_ -> planned.together())
                     .map(drafts -> sealing.sealBook(drafts, key, setting.terms(), writeOnly));
@@ -427,7 +428,8 @@ final class PaperAuction {
                         0));
                 cut.forEach((sent, receipt) -> {
                     if (sent.auction().equals(id)) {
-                        all.addAll(new Sealing(CLUSTER, id, 0, Prepared::signed).readBack(sent.entry(), keys, listing));
+                        all.addAll(new Sealing(CLUSTER, id, 0, keys.reversed(), Prepared::signed)
+                                .readBack(sent.entry(), listing));
                         all.add(receipt);
                     }
                 });

@@ -18,15 +18,20 @@ import java.util.function.Predicate;
  * <ul>
  *   <li>The target has a verified receipt, and so is certain to be opened. A refused or late bid must stay sealed.
  *   <li>Both have one auction, shard and key. A bid for 15:00 would otherwise open at 11:00.
- *   <li>Both are write-only, or neither. The account's key would otherwise read a write-only bid through the link.
+ *   <li>The same key reads both, or none reads either. A key would otherwise read through the link what it must not.
  * </ul>
  *
  * <p>Safe for any thread.
  */
 public final class Linker {
-    private record Kin(Digest auction, int shard, VerifyingKey key, boolean writeOnly) {
+    private record Kin(Digest auction, int shard, VerifyingKey key, VerifyingKey reader, boolean writeOnly) {
         Kin(Prepared bid) {
-            this(bid.auction, bid.bidder.shard(), bid.bidder.key().verifyingKey(), bid.writeOnly);
+            this(
+                    bid.auction,
+                    bid.bidder.shard(),
+                    bid.bidder.key().verifyingKey(),
+                    bid.bidder.reader().verifyingKey(),
+                    bid.writeOnly);
         }
     }
 

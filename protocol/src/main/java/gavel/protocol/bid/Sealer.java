@@ -29,8 +29,17 @@ public record Sealer(Cluster cluster, Digest auction) {
     /** Enough to fill the vector lanes, and few enough to share a book among processors. */
     private static final int RUN = 64;
 
-    /** An account's key, with the shard that the account lives in. */
-    public record Bidder(SigningKey key, int shard) {}
+    /**
+     * An account's key, with the shard that the account lives in.
+     *
+     * @param reader the key that can read its entries back
+     */
+    public record Bidder(SigningKey key, int shard, SigningKey reader) {
+
+        public Bidder(SigningKey key, int shard) {
+            this(key, shard, key);
+        }
+    }
 
     /** A plain bid before it is sealed. With a change, it replaces one. */
     public record Draft(Bidder bidder, int lot, Money amount, Money deposit, Optional<Change> change) {
@@ -157,7 +166,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                         && value.revision().equals(first.revision()))) {
             throw new IllegalArgumentException("a set's members must have one key and one revision");
         }
-        KeySecrets secrets = new KeySecrets(bidder.key(), auction);
+        KeySecrets secrets = new KeySecrets(bidder.reader(), auction);
         ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, random));
         long tag = secrets.tag(out.array());
         for (int i = 0; i < values.size(); i++) {
@@ -332,7 +341,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                     value.line(),
                     value.mark());
             CurrentLayout.putScope(out.array(), at, value.scope());
-            KeySecrets secrets = new KeySecrets(value.bidder().key(), auction);
+            KeySecrets secrets = new KeySecrets(value.bidder().reader(), auction);
             byte[] fresh = Arrays.copyOfRange(drawn, i * Digest.SIZE, (i + 1) * Digest.SIZE);
             out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, value.content(), fresh));
         }
@@ -352,7 +361,7 @@ public record Sealer(Cluster cluster, Digest auction) {
 
     private Unsealed unsealed(
             byte[] headers, int at, Bidder bidder, Content content, boolean writeOnly, RandomGenerator random) {
-        KeySecrets secrets = new KeySecrets(bidder.key(), auction);
+        KeySecrets secrets = new KeySecrets(bidder.reader(), auction);
         Scalar r =
                 writeOnly ? secrets.writeOnlyRandomness(headers, at, content, random) : secrets.randomness(headers, at);
         return new Unsealed(at, bidder.shard(), content, r);

@@ -1,0 +1,168 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.cli.Weather.Fault;
+import gavel.client.ClusterException;
+import gavel.client.Moment;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.BidName;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Caller;
+import gavel.client.trader.Consent;
+import gavel.client.trader.NotSent;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Repricing;
+import gavel.client.trader.Request;
+import gavel.client.trader.Trader;
+import gavel.protocol.Money;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A program tries one request until a quorum answers. Its account has a bid of 100 on north. */
+class WaitingForAQuorumTest {
+
+    private static final Request LOWER =
+            new Request.Replace(List.of(new Repricing(BidName.of("north"), new Money(5_000), Optional.empty())));
+    private static final Request WITHDRAW = new Request.Withdraw(List.of(BidName.of("north")));
+
+    private static Venue venue;
+    private static int accounts;
+
+    private final Player player = new Player(
+            venue,
+            "hydro-" + ++accounts,
+            10_000,
+            Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+    private final Bids bids;
+    private final Path outbox;
+
+    WaitingForAQuorumTest() {
+        player.run(player.home, "bid place north 100");
+        bids = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        outbox = player.home.resolve(Path.of("auctions", player.auction().id().toString(), "outbox"));
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        venue = new Venue(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        venue.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTryWithoutTheTimeStoresNothingAndTheNextCounts(boolean withdraws) throws IOException {
+        Request request = withdraws ? WITHDRAW : LOWER;
+        Caller caller = givenNow();
+        byte[] before = Files.readAllBytes(outbox);
+
+        assertThatThrownBy(() -> venue.weather.with(Fault.UNREAD, () -> send(request, caller)))
+                .isInstanceOf(NotSent.class);
+
+        assertThat(outbox).hasBinaryContent(before);
+        assertThat(send(request, caller).conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);
+        assertThat(standing()).isEqualTo(withdraws ? List.of() : List.of("north 50"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesNotOverrideWhatAnotherMachineSaidMeanwhile(boolean withdraws) throws Exception {
+        Caller caller = givenNow();
+        Thread.sleep(200);
+        player.run(player.bareKey(player.home), "bid replace north 70");
+
+        assertThatThrownBy(() -> send(withdraws ? WITHDRAW : LOWER, caller)).isInstanceOf(NothingSent.class);
+        assertThat(standing()).containsExactly("north 70");
+    }
+
+    @Test
+    void aWithdrawalNeedsOnlyTheTimeUnlessItHasWaited() {
+        Moment now = Moment.now();
+        long minuteNs = Duration.ofMinutes(1).toNanos();
+        Caller waited = () -> new Moment(now.wallNs() - minuteNs, now.stopwatchNs() - minuteNs);
+
+        assertThatThrownBy(() -> venue.weather.with(Fault.UNLISTED, () -> send(WITHDRAW, waited)))
+                .isInstanceOf(NotSent.class);
+        assertThat(standing()).containsExactly("north 100");
+
+        var _ = venue.weather.with(Fault.UNLISTED, () -> send(WITHDRAW, givenNow()));
+        assertThat(standing()).isEmpty();
+    }
+
+    @Test
+    void aCallerThatHasLeftGetsNothingStored() throws IOException {
+        Moment given = Moment.now();
+        byte[] before = Files.readAllBytes(outbox);
+        Caller gone = new Caller() {
+            @Override
+            public Moment given() {
+                return given;
+            }
+
+            @Override
+            public boolean goesAhead() {
+                return false;
+            }
+        };
+
+        assertThatThrownBy(() -> send(LOWER, gone)).isExactlyInstanceOf(ClusterException.class);
+        assertThat(outbox).hasBinaryContent(before);
+    }
+
+    @Test
+    void aListSaysThatItCannotReadTheOutbox() throws IOException {
+        player.run(player.home, Set.of(Fault.HELD), List.of("bid", "replace", "north", "50"));
+        Files.delete(outbox);
+        Files.createSymbolicLink(outbox, outbox);
+
+        var list = player.run(player.home, "bid list");
+
+        assertThat(list.err()).contains(outbox + " cannot be read");
+        assertThat(list.exit()).isOne();
+    }
+
+    @Test
+    void bidsArePlacedAgainOnlyOnAQuorumsWordOfTheCancellation() {
+        player.postpone(Player.LOTS);
+
+        var doubted = player.run(player.home, Set.of(Fault.FEW_CONFIRM), List.of("bid", "again"));
+
+        assertThat(doubted.err()).contains("nothing was sent", "was cancelled");
+        assertThat(standing()).isEmpty();
+        assertThat(player.run(player.home, "bid again").exit()).isZero();
+        assertThat(standing()).containsExactly("north 100");
+    }
+
+    private static Caller givenNow() {
+        Moment given = Moment.now();
+        return () -> given;
+    }
+
+    private Outcome send(Request request, Caller caller) {
+        return bids.send(request, Consent.NONE, Progress.NONE, caller);
+    }
+
+    private List<String> standing() {
+        return Player.listed(player.run(player.home, "bid list --json"), "state", "acknowledged");
+    }
+}
