@@ -2,7 +2,7 @@ package gavel.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.file.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package gavel.cli;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.market.MarketRules;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.cli.Weather.Fault;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;

@@ -3,7 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.ReceiptFile;
 import java.io.IOException;

@@ -9,7 +9,7 @@ import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;

@@ -3,7 +3,7 @@ package gavel.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

@@ -3,7 +3,7 @@ package gavel.cli;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.oracle.history.Answer;
 import gavel.oracle.history.Fault;

@@ -2,7 +2,7 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Imports;
+import gavel.client.exchange.Imports;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;

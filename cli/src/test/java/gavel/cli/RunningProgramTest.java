@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.cli.Weather.Fault;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;

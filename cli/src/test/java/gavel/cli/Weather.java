@@ -1,6 +1,6 @@
 package gavel.cli;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;

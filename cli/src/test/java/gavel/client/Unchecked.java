@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.exchange.ReserveSealing;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.clock.Times;
 import gavel.client.net.Call;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;

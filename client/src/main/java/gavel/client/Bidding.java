@@ -1,9 +1,14 @@
 package gavel.client;
 
+import gavel.client.ask.Inquiry;
+import gavel.client.ask.Paging;
+import gavel.client.bidding.HttpErrands;
+import gavel.client.bidding.LinkedSends;
 import gavel.client.net.Call;
 import gavel.client.net.Links;
 import gavel.client.policy.Delivery;
 import gavel.client.policy.Parcel;
+import gavel.client.read.Revealed;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;

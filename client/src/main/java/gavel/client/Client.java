@@ -1,10 +1,15 @@
 package gavel.client;
 
+import gavel.client.bidding.Certificates;
+import gavel.client.bidding.Flaws;
+import gavel.client.clock.ClusterClock;
 import gavel.client.net.Call;
 import gavel.client.net.Identity;
 import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
+import gavel.client.read.Archive;
+import gavel.client.read.QuestionSignatures;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * threads, so never block in a callback. Cancelling a future ends the retries behind it.
  */
 public final class Client implements AutoCloseable {
-    final QuestionSignatures questionSignatures = new QuestionSignatures();
+    public final QuestionSignatures questionSignatures = new QuestionSignatures();
 
     /** By auction, and by whether the reader takes a doubt. */
     final Map<Map.Entry<Digest, Boolean>, CompletableFuture<Listing>> listingsUnderWay = new ConcurrentHashMap<>();
@@ -119,7 +124,7 @@ public final class Client implements AutoCloseable {
     }
 
     /** One request to one process, which is repeated only if its connection turns out to be dead. */
-    CompletableFuture<Reply> call(int validator, int shard, Call call) {
+    public CompletableFuture<Reply> call(int validator, int shard, Call call) {
         if (!cluster().has(validator)) {
             throw new IllegalArgumentException(
                     "validators are numbered 1 to " + cluster().size() + ", not " + validator);
@@ -143,7 +148,7 @@ public final class Client implements AutoCloseable {
      * Makes an inquiry that needs a pass. Validators take a pass only near their own time, so if they refuse its date, it
      * asks them the time and inquires again.
      */
-    <T> CompletableFuture<T> withPass(Call call, SigningKey key, Function<Call, CompletableFuture<T>> inquiry) {
+    public <T> CompletableFuture<T> withPass(Call call, SigningKey key, Function<Call, CompletableFuture<T>> inquiry) {
         Function<Long, CompletableFuture<T>> dated = nowNs -> inquiry.apply(withPass(call, key, nowNs));
         return Futures.orElse(
                 dated.apply(clock.guessNs()),
@@ -160,18 +165,18 @@ public final class Client implements AutoCloseable {
         return call.authorized(Pass.sign(cluster(), key, nowNs).header());
     }
 
-    Links links(int shard) {
+    public Links links(int shard) {
         Objects.checkIndex(shard, cluster().shards());
         return links.computeIfAbsent(
                 shard,
                 _ -> new Links(cluster(), network.dialer(), loop, shard, connections, () -> closed, clock::guessNs));
     }
 
-    Flaws flaws() {
+    public Flaws flaws() {
         return network.flaws();
     }
 
-    Certificates certificates() {
+    public Certificates certificates() {
         return network.certificates();
     }
 }

@@ -11,7 +11,7 @@ public class ClusterException extends RuntimeException {
         this(refusal, false, message);
     }
 
-    ClusterException(boolean refusal, boolean aboutPass, String message) {
+    public ClusterException(boolean refusal, boolean aboutPass, String message) {
         super(message);
         this.refusal = refusal;
         this.aboutPass = aboutPass;
@@ -21,7 +21,7 @@ public class ClusterException extends RuntimeException {
     public static final class Archived extends ClusterException {
         private static final long serialVersionUID = 1;
 
-        Archived() {
+        public Archived() {
             super(true, "the auction's bids are archived; ask an administrator to bring them back");
         }
     }

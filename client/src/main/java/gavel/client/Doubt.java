@@ -28,7 +28,7 @@ public final class Doubt {
         }
     }
 
-    void raise() {
+    public void raise() {
         raised = true;
     }
 }

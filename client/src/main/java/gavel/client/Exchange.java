@@ -1,5 +1,10 @@
 package gavel.client;
 
+import gavel.client.ask.Figures;
+import gavel.client.ask.Inquiry;
+import gavel.client.ask.Paging;
+import gavel.client.clock.Times;
+import gavel.client.exchange.ReserveSealing;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.SigningKey;
@@ -239,7 +244,7 @@ public final class Exchange {
     }
 
     /** Whether each validator that answers would vote for a handover to this cluster. */
-    CompletableFuture<List<Boolean>> acceptances(Digest next) {
+    public CompletableFuture<List<Boolean>> acceptances(Digest next) {
         return Futures.then(
                 client.clock().dateNs(),
                 _ -> askEach(

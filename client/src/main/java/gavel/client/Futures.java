@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.ask.SlowLine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,13 +50,14 @@ public final class Futures {
     }
 
     /** Like {@code thenApply}, but cancelling or timing out the result cancels {@code source} too. */
-    static <T, R> CompletableFuture<R> map(CompletableFuture<T> source, Function<T, R> function) {
+    public static <T, R> CompletableFuture<R> map(CompletableFuture<T> source, Function<T, R> function) {
         return then(source, value -> CompletableFuture.completedFuture(function.apply(value)));
     }
 
     /** The same for {@code thenCompose}. Both run their function off the event loops. */
     @SuppressWarnings("FutureReturnValueIgnored") // The nested future is kept, so that it can be cancelled.
-    static <T, R> CompletableFuture<R> then(CompletableFuture<T> source, Function<T, CompletableFuture<R>> next) {
+    public static <T, R> CompletableFuture<R> then(
+            CompletableFuture<T> source, Function<T, CompletableFuture<R>> next) {
         CompletableFuture<CompletableFuture<R>> started = source.thenApplyAsync(next);
         CompletableFuture<R> result = started.thenCompose(Function.identity());
         var _ = result.whenComplete((_, _) -> {
@@ -75,7 +77,7 @@ public final class Futures {
         return result;
     }
 
-    static Throwable cause(Throwable error) {
+    public static Throwable cause(Throwable error) {
         return (error instanceof CompletionException || error instanceof ExecutionException) && error.getCause() != null
                 ? error.getCause()
                 : error;

@@ -1,5 +1,7 @@
 package gavel.client;
 
+import gavel.client.bidding.Certificates;
+import gavel.client.bidding.Flaws;
 import gavel.client.net.Dialer;
 import gavel.protocol.Cluster;
 

@@ -1,7 +1,13 @@
 package gavel.client;
 
+import gavel.client.ask.Inquiry;
+import gavel.client.ask.Paging;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
+import gavel.client.read.EntrySearch;
+import gavel.client.read.Funds;
+import gavel.client.read.ResultPractice;
+import gavel.client.read.Revealed;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
@@ -88,7 +94,7 @@ public final class Reader {
     }
 
     /** 2q - n validators whose processes in the shard say that they can give receipts. It fails if there are fewer. */
-    CompletableFuture<List<Integer>> readyValidators(int shard) {
+    public CompletableFuture<List<Integer>> readyValidators(int shard) {
         return new Inquiry<Integer>(
                         client,
                         shard,
@@ -98,7 +104,7 @@ public final class Reader {
                 .agreed(_ -> true);
     }
 
-    /** The time by the validators' clocks, as {@link ClusterClock#estimateNs} has it. */
+    /** The time by the validators' clocks, as {@link gavel.client.clock.ClusterClock#estimateNs} has it. */
     public CompletableFuture<Long> clockNs() {
         return client.clock().estimateNs();
     }
@@ -145,7 +151,7 @@ public final class Reader {
     }
 
     /** The certified checkpoint that ends the log, if this validator has it. */
-    CompletableFuture<Optional<CertifiedCheckpoint>> finalState(int validator) {
+    public CompletableFuture<Optional<CertifiedCheckpoint>> finalState(int validator) {
         return client.call(validator, 0, Call.get(Urls.SUCCESSOR))
                 .thenApplyAsync(reply -> successor(reply).proof());
     }
@@ -520,7 +526,7 @@ public final class Reader {
     }
 
     /** Throws unless {@code sound}, so that an inquiry asks another validator. */
-    static <T> T verified(T answer, boolean sound) {
+    public static <T> T verified(T answer, boolean sound) {
         if (!sound) {
             throw new MalformedException("its " + answer.getClass().getSimpleName() + " does not verify");
         }

@@ -6,6 +6,7 @@ import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.clock.Times;
 import gavel.client.net.Frames;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;

@@ -3,8 +3,9 @@ package gavel.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.ClockReading.Sample;
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.clock.ClockReading.Sample;
+import gavel.client.clock.Moment;
 import gavel.protocol.api.Urls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

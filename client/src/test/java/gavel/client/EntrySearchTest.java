@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;

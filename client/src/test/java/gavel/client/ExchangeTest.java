@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.within;
 
+import gavel.client.clock.Times;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.client.exchange.Imports;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.market.Product;

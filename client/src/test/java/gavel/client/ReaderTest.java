@@ -4,6 +4,8 @@ import static gavel.client.ScriptedCluster.LIARS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.client.clock.Times;
+import gavel.client.read.QuorumWatch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

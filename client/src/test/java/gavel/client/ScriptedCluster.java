@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.clock.Times;
 import gavel.client.net.Frames;
 import gavel.client.net.Tls;
 import gavel.crypto.dkg.Ceremony;

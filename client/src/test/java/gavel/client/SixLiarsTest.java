@@ -3,6 +3,7 @@ package gavel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;

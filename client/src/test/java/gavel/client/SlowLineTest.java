@@ -3,6 +3,8 @@ package gavel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.ScriptedCluster.Asked;
+import gavel.client.ask.Inquiry;
+import gavel.client.clock.Times;
 import gavel.client.net.Call;
 import gavel.client.net.Frames;
 import gavel.crypto.sign.SigningKey;

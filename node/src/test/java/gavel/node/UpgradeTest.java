@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Client;
-import gavel.client.Handover;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
+import gavel.client.exchange.Handover;
 import gavel.core.message.LogMessage;
 import gavel.node.keys.KeyFolder;
 import gavel.node.watch.Doctor;

@@ -3,7 +3,7 @@ package gavel.rehearsal;
 import gavel.client.Bidding;
 import gavel.client.Fate;
 import gavel.client.Reader;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;

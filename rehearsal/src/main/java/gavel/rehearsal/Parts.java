@@ -1,6 +1,6 @@
 package gavel.rehearsal;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;

@@ -3,7 +3,7 @@ package gavel.rehearsal;
 import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.trader.AccountFolder;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

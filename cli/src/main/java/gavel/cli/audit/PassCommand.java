@@ -4,7 +4,7 @@ import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Pass;

@@ -1,6 +1,6 @@
 package gavel.cli.desk;
 
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.trader.Caller;
 import io.vertx.core.Context;
 import io.vertx.ext.web.RoutingContext;
@@ -35,10 +35,21 @@ final class Presence {
         }
         long heldUpNs = givenNs == null ? 0 : Math.max(0, came.wallNs() - Long.parseLong(givenNs));
         return new Caller() {
-@Override public Moment given() { return came; }
-@Override public Duration heldUp() { return Duration.ofNanos(heldUpNs); }
-@Override public boolean goesAhead() { return find(Duration.ofSeconds(1)); }
-};
+            @Override
+            public Moment given() {
+                return came;
+            }
+
+            @Override
+            public Duration heldUp() {
+                return Duration.ofNanos(heldUpNs);
+            }
+
+            @Override
+            public boolean goesAhead() {
+                return find(Duration.ofSeconds(1));
+            }
+        };
     }
 
     /** An answer, perhaps a ticket, is about to go. Call it on the connection's thread. */

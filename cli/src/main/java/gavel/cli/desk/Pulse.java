@@ -1,7 +1,7 @@
 package gavel.cli.desk;
 
-import gavel.client.QuorumWatch;
 import gavel.client.Reader;
+import gavel.client.read.QuorumWatch;
 import gavel.protocol.api.AuctionInfo;
 import java.time.Duration;
 import java.util.Optional;

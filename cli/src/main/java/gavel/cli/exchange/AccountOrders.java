@@ -5,7 +5,7 @@ import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Futures;
-import gavel.client.Imports;
+import gavel.client.exchange.Imports;
 import gavel.client.sheet.Sheet;
 import gavel.protocol.Money;
 import gavel.protocol.api.Balance;

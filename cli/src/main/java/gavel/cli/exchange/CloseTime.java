@@ -1,6 +1,6 @@
 package gavel.cli.exchange;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.sheet.Texts;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,7 +2,7 @@ package gavel.cli.exchange;
 
 import gavel.client.Futures;
 import gavel.client.Reader;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;

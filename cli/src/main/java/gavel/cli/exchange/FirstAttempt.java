@@ -1,6 +1,6 @@
 package gavel.cli.exchange;
 
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.protocol.file.FileFormat;
 import gavel.protocol.file.Presence;
 import gavel.wire.Digest;

@@ -6,7 +6,7 @@ import gavel.cli.Exit;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.sheet.Report;
 import gavel.core.host.Peer;
 import gavel.core.lane.ShardLimits;

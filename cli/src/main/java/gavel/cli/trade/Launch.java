@@ -1,7 +1,7 @@
 package gavel.cli.trade;
 
-import gavel.client.Moment;
-import gavel.client.Times;
+import gavel.client.clock.Moment;
+import gavel.client.clock.Times;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;

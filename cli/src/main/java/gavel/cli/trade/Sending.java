@@ -7,7 +7,7 @@ import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.sheet.Mistakes;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;

@@ -3,7 +3,7 @@ package gavel.cli.trade;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.client.Client;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Caveats;
 import gavel.client.trader.Outcome;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.cli.Shifts;
 import gavel.client.Client;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.node.net.SocketWatcher;
 import gavel.node.port.Incoming;
 import gavel.node.web.LoopbackServer;

@@ -3,7 +3,7 @@ package gavel.cli.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.cli.exchange.FirstAttempt.Attempt;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Duration;

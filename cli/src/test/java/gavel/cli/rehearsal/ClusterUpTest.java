@@ -3,7 +3,7 @@ package gavel.cli.rehearsal;
 import static gavel.cli.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.Message;

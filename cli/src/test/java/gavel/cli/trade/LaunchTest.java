@@ -2,8 +2,8 @@ package gavel.cli.trade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Moment;
-import gavel.client.Times;
+import gavel.client.clock.Moment;
+import gavel.client.clock.Times;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -9,7 +9,7 @@ import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Reader;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Peer;
 import gavel.core.host.Table;
 import gavel.crypto.sign.SigningKey;

@@ -2,7 +2,7 @@ package gavel.cli.validator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.node.NodeConfig;
 import gavel.node.Release;
 import gavel.node.keys.KeyFolder;

@@ -1,6 +1,6 @@
 package gavel.oracle.paper;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.oracle.time.Simulation;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;

@@ -1,10 +1,10 @@
 package gavel.client.audit;
 
-import gavel.client.Archive;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
 import gavel.client.Futures;
+import gavel.client.read.Archive;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Pass;

@@ -3,7 +3,7 @@ package gavel.client.audit;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
-import gavel.client.Handover;
+import gavel.client.exchange.Handover;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Ended;

@@ -1,7 +1,7 @@
 package gavel.client.audit;
 
-import gavel.client.Archive;
 import gavel.client.Credential;
+import gavel.client.read.Archive;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Snapshot;

@@ -2,7 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid.State;
 import gavel.protocol.Listing;

@@ -2,8 +2,8 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import gavel.client.Futures;
-import gavel.client.Moment;
-import gavel.client.TimeBounds;
+import gavel.client.clock.Moment;
+import gavel.client.clock.TimeBounds;
 import gavel.client.trader.Survey.Depth;
 import gavel.client.trader.Survey.Reading;
 import gavel.protocol.api.AuctionInfo;

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.client.Moment;
-import gavel.client.TimeBounds;
+import gavel.client.clock.Moment;
+import gavel.client.clock.TimeBounds;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

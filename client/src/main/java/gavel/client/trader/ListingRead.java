@@ -4,7 +4,7 @@ import gavel.client.ClusterException;
 import gavel.client.Extent;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AuctionInfo;

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.Moment;
+import gavel.client.clock.Moment;
 import gavel.client.legacy.Undated;
 import java.util.Optional;
 

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.sheet.Row;
 import gavel.client.sheet.Texts;
 import gavel.protocol.Listing;

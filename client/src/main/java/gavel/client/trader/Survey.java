@@ -3,7 +3,7 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
-import gavel.client.SlowLine;
+import gavel.client.ask.SlowLine;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;

@@ -1,8 +1,8 @@
 package gavel.client.trader;
 
-import gavel.client.Moment;
-import gavel.client.TimeBounds;
-import gavel.client.Times;
+import gavel.client.clock.Moment;
+import gavel.client.clock.TimeBounds;
+import gavel.client.clock.Times;
 import gavel.protocol.bid.Revision;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.TimeBounds;
+import gavel.client.clock.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
 import gavel.crypto.sign.VerifyingKey;

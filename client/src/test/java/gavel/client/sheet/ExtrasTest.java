@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.client.Imports;
+import gavel.client.exchange.Imports;
 import gavel.client.trader.Wish;
 import java.io.IOException;
 import java.util.List;

@@ -11,7 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import gavel.client.Imports;
+import gavel.client.exchange.Imports;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;

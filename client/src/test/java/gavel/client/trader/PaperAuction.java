@@ -2,10 +2,10 @@ package gavel.client.trader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Moment;
 import gavel.client.ScriptedCluster;
-import gavel.client.TimeBounds;
-import gavel.client.Times;
+import gavel.client.clock.Moment;
+import gavel.client.clock.TimeBounds;
+import gavel.client.clock.Times;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;

@@ -2,7 +2,7 @@ package gavel.node.api;
 
 import static gavel.core.host.Archived.Part.BIDS;
 
-import gavel.client.Imports;
+import gavel.client.exchange.Imports;
 import gavel.core.lane.LaneStore;
 import gavel.core.log.LogArchive;
 import gavel.crypto.sign.VerifyingKey;

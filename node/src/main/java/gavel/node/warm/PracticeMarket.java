@@ -5,7 +5,7 @@ import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.watch.Probe;
 import gavel.protocol.Cluster;

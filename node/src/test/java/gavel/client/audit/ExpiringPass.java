@@ -2,7 +2,7 @@ package gavel.client.audit;
 
 import gavel.client.Client;
 import gavel.client.Credential;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.net.Call;
 import gavel.node.LocalRoster;
 import gavel.protocol.api.Pass;

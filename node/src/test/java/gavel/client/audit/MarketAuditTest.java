@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import gavel.client.Fate;
-import gavel.client.Times;
 import gavel.client.audit.Finding.Kind;
 import gavel.client.audit.MarketDay.Bid;
+import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.file.ReceiptFile;

@@ -3,8 +3,8 @@ package gavel.client.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import gavel.client.Times;
 import gavel.client.audit.MarketDay.Bid;
+import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.market.Collateral;

@@ -9,7 +9,7 @@ import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;

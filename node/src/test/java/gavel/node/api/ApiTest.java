@@ -13,7 +13,7 @@ import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.Reader;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Node;

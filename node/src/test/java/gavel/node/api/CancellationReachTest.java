@@ -2,7 +2,7 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.node.LocalRoster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

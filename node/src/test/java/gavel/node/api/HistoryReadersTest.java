@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Host;
 import gavel.core.host.Store;
 import gavel.node.LocalRoster;

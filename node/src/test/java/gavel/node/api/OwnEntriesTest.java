@@ -8,7 +8,7 @@ import gavel.client.ClusterException;
 import gavel.client.Fate;
 import gavel.client.FoundEntries;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.LocalRoster;
 import gavel.node.Release;

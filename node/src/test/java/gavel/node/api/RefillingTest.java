@@ -6,7 +6,7 @@ import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;

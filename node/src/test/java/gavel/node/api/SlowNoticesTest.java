@@ -2,7 +2,7 @@ package gavel.node.api;
 
 import gavel.client.Exchange;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.client.net.Call;
 import gavel.client.net.Dialer;
 import gavel.client.net.Links;

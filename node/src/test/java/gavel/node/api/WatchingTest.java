@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Host;
 import gavel.core.host.TickStep;
 import gavel.core.lane.ShardLimits;

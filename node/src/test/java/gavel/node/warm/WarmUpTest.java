@@ -4,7 +4,7 @@ import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.host.Peer;
 import gavel.node.Node;
 import gavel.node.watch.Probe;

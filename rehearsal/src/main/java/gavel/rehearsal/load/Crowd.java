@@ -3,7 +3,7 @@ package gavel.rehearsal.load;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.group.Group;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;

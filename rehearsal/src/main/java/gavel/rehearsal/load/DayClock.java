@@ -1,6 +1,6 @@
 package gavel.rehearsal.load;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;

@@ -2,7 +2,7 @@ package gavel.rehearsal.load;
 
 import gavel.client.Client;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;

@@ -3,7 +3,7 @@ package gavel.rehearsal.load;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;

@@ -6,7 +6,7 @@ import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Fate;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;

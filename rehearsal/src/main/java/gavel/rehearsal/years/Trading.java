@@ -5,7 +5,7 @@ import gavel.client.Client;
 import gavel.client.Exchange;
 import gavel.client.Fate;
 import gavel.client.Futures;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;

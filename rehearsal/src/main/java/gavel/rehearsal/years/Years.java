@@ -2,12 +2,12 @@ package gavel.rehearsal.years;
 
 import gavel.client.Client;
 import gavel.client.Credential;
-import gavel.client.Handover;
 import gavel.client.Network;
 import gavel.client.audit.Audit;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
 import gavel.client.audit.Progress;
+import gavel.client.exchange.Handover;
 import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.Maintenance;

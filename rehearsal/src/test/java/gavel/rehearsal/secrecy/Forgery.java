@@ -1,6 +1,6 @@
 package gavel.rehearsal.secrecy;
 
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;

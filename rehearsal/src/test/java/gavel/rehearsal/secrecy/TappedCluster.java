@@ -7,7 +7,7 @@ import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
-import gavel.client.Times;
+import gavel.client.clock.Times;
 import gavel.core.message.Message;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;

@@ -1,0 +1,361 @@
+package gavel.client.ask;
+
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Doubt;
+import gavel.client.Futures;
+import gavel.client.net.Call;
+import gavel.client.net.Links;
+import gavel.client.net.Reply;
+import gavel.client.policy.Timer;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Urls;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Puts one question to as few validators as will settle it. An answer that carries its own proof takes one validator.
+ * Any other, a refusal included, takes the same word from 2q - n, which is more than may lie. Validators that hear no
+ * quorum count only for what is {@link #lasting}, or {@link #despite} a doubt.
+ */
+public final class Inquiry<T> {
+    /** How long a long poll stays with one validator, and so the longest that a silent one can delay a reader. */
+    public static final Duration POLL = Duration.ofSeconds(4);
+
+    public static final Duration PATIENCE = Duration.ofMillis(600);
+
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
+    private static final Duration LONGEST = Duration.ofMillis(Limits.LONGEST_WAIT_MS + 5_000);
+
+    /** Validators that disagree are usually a block of the log apart, and agree a moment later. */
+    private static final int ROUNDS = 5;
+
+    /**
+     * A validator that says "not yet" is asked again in its turn, because a crowd that moved on at every poll would
+     * spend the opening's processors on handshakes. It may be lying, so every so often one is dropped for another.
+     */
+    private static final int POLLS_PER_MOVE = 6;
+
+    /** From then on each poll in vain adds another, so that an honest validator has one well within 30 s of the close. */
+    private static final Duration RESULT_IS_LATE = Duration.ofSeconds(12);
+
+    /** What a refusal claims. */
+    private record Refusal(int status, String detail) {
+        ClusterException explain() {
+            return new ClusterException(true, status == HttpURLConnection.HTTP_UNAUTHORIZED, detail);
+        }
+
+        ClusterException explainWithoutQuorum() {
+            return new ClusterException(false, detail + ", as far as validators that hear no quorum know");
+        }
+    }
+
+    private final Client client;
+    private final Links links;
+    private final int overlap;
+    private final Call call;
+    private final BiFunction<Integer, Reply, T> read;
+    private final CompletableFuture<List<T>> result = new CompletableFuture<>();
+    private Function<T, ?> claim = _ -> true;
+    private Optional<Predicate<T>> isProof = Optional.empty();
+    private Predicate<List<T>> suffice = _ -> true;
+    private Predicate<T> isLasting = _ -> false;
+    private Optional<Doubt> doubt = Optional.empty();
+    private int fewest;
+    private boolean makingDo;
+    private boolean polling;
+    private long lateFromNs = Long.MAX_VALUE;
+    private int atOnce = 1;
+    private Round round = new Round(0);
+    private Timer timer = Timer.NONE;
+    private String trouble = "none answered in time";
+
+    /** Each validator is asked at most once in a round, and counted only in that round. */
+    private final class Round {
+        final int number;
+        final List<Integer> unasked = new ArrayList<>();
+        final List<Integer> flying = new ArrayList<>();
+        final Map<Object, List<T>> answers = new HashMap<>();
+
+        /** Those of them whose validators hear a quorum. */
+        final Map<Object, List<T>> current = new HashMap<>();
+
+        final Map<Refusal, Integer> refusals = new HashMap<>();
+        final Map<Refusal, Integer> refusalsWithoutQuorum = new HashMap<>();
+
+        /** When it began, or last had an honest validator's reply arriving. */
+        long freshNs = System.nanoTime();
+
+        /** Those in flight whose replies are here and being checked. They are not overdue. */
+        final Set<Integer> inHand = ConcurrentHashMap.newKeySet();
+
+        int overdue;
+        int heard;
+        int withoutQuorum;
+        int archived;
+        int notYet;
+
+        Round(int number) {
+            this.number = number;
+        }
+    }
+
+    /** @param read runs off the loop, and throws IllegalArgumentException at a reply that does not verify */
+    public Inquiry(Client client, int shard, Call call, Function<Reply, T> read) {
+        this(client, shard, call, (_, reply) -> read.apply(reply));
+    }
+
+    /** The same for a {@code read} that needs to know who answered. */
+    public Inquiry(Client client, int shard, Call call, BiFunction<Integer, Reply, T> read) {
+        this.client = client;
+        this.links = client.links(shard);
+        this.overlap = client.cluster().overlap();
+        this.fewest = overlap;
+        this.call = call;
+        this.read = read;
+    }
+
+    /** The first answer that {@code read} passes. */
+    public CompletableFuture<T> proven() {
+        return provenOrAgreed(_ -> true);
+    }
+
+    /** The first answer that {@code isProof} passes, or else one that 2q - n validators give. */
+    public CompletableFuture<T> provenOrAgreed(Predicate<T> isProof) {
+        this.isProof = Optional.of(isProof);
+        return agreed();
+    }
+
+    /** Allows for long polls, and asks until there is an answer or a refusal, or the future is cancelled. */
+    public Inquiry<T> patiently() {
+        polling = true;
+        return this;
+    }
+
+    /** The same for what comes with the result of an auction that closes then. */
+    public Inquiry<T> awaitingResult(long closeNs) {
+        lateFromNs = closeNs + RESULT_IS_LATE.toNanos();
+        return patiently();
+    }
+
+    /** Asks further validators until the answers that agree also pass {@code suffice}, as any 2(2q - n) - 1 must. */
+    public Inquiry<T> until(Predicate<List<T>> suffice) {
+        this.suffice = suffice;
+        return this;
+    }
+
+    /** Asks so many validators at once, and others until so many agree. */
+    public Inquiry<T> ofAtLeast(int validators) {
+        this.fewest = validators;
+        return until(answers -> answers.size() >= validators);
+    }
+
+    /** Asks every validator at once, for an outage in which most may be silent. */
+    public Inquiry<T> ofAll() {
+        atOnce = client.cluster().size();
+        return this;
+    }
+
+    /** Takes 2q - n answers that agree but do not suffice, once there is nobody left to ask. */
+    public Inquiry<T> makingDo() {
+        makingDo = true;
+        return this;
+    }
+
+    /** Names the answers that no later order can make untrue. */
+    public Inquiry<T> lasting(Predicate<T> isLasting) {
+        this.isLasting = isLasting;
+        return this;
+    }
+
+    /** With a doubt to raise, it takes the word of validators that hear no quorum once there is nobody else to ask. */
+    public Inquiry<T> despite(Optional<Doubt> doubt) {
+        this.doubt = doubt;
+        return this;
+    }
+
+    /** Answers from at least 2q - n validators whose {@code claim}s are equal. */
+    public CompletableFuture<List<T>> agreed(Function<T, ?> claim) {
+        this.claim = claim;
+        links.loop().execute(this::nextRound);
+        return result;
+    }
+
+    public CompletableFuture<T> agreed() {
+        return Futures.map(agreed(Function.identity()), List::getFirst);
+    }
+
+    private void nextRound() {
+        round = new Round(round.number + 1);
+        round.unasked.addAll(links.preference());
+        advance();
+    }
+
+    private void advance() {
+        timer.cancel();
+        if (result.isDone()) {
+            return;
+        }
+        List<T> current = most(round.current);
+        int agreeing = current.size();
+        int refusing = round.refusals.values().stream().max(Integer::compare).orElse(0);
+        int needed = agreeing < fewest ? fewest : 2 * overlap - 1;
+        int wanted = isProof.isPresent() && round.heard <= 1 && agreeing == 0
+                ? atOnce
+                : Math.max(atOnce, needed - Math.max(agreeing, refusing));
+        // Further copies would only share the line with these.
+        int arriving = links.awaitHonestReplies(round.flying);
+        if (arriving > 0) {
+            round.freshNs = System.nanoTime();
+            if (round.overdue > 0) {
+                SlowLine.seen();
+            }
+        }
+        while (round.flying.size() - round.overdue + arriving < wanted && !round.unasked.isEmpty()) {
+            ask(round, round.unasked.removeFirst());
+        }
+        boolean stale = System.nanoTime() - round.freshNs > LONGEST.toNanos();
+        boolean hopeless = round.unasked.isEmpty()
+                && (round.flying.size() == 0 || (stale && round.overdue == round.flying.size()));
+        // Without a quorum too few may be up for any answers to suffice, and the caller is told so.
+        boolean allHeard = round.unasked.isEmpty() && round.overdue == round.flying.size();
+        boolean takesDoubt = allHeard && doubt.isPresent();
+        Optional<Refusal> unsure = round.refusalsWithoutQuorum.entrySet().stream()
+                .filter(said -> said.getValue() >= overlap)
+                .map(Map.Entry::getKey)
+                .findAny();
+        if (allHeard && makingDo && agreeing >= overlap) {
+            result.complete(List.copyOf(current));
+        } else if (takesDoubt && round.withoutQuorum > 0 && most(round.answers).size() >= overlap) {
+            doubt.orElseThrow().raise();
+            result.complete(List.copyOf(most(round.answers)));
+        } else if ((takesDoubt || hopeless) && unsure.isPresent()) {
+            result.completeExceptionally(unsure.get().explainWithoutQuorum());
+        } else if (hopeless && round.archived >= overlap) {
+            result.completeExceptionally(new ClusterException.Archived());
+        } else if (links.isClosed()
+                || (hopeless
+                        && !polling
+                        && (round.heard - round.withoutQuorum < overlap || stale || round.number == ROUNDS))) {
+            result.completeExceptionally(new ClusterException(false, failure()));
+        } else if (hopeless) {
+            timer = links.loop().after(BETWEEN_ROUNDS.toNanos(), this::nextRound);
+        } else {
+            timer = links.loop().after((polling ? POLL.plus(PATIENCE) : PATIENCE).toNanos(), () -> {
+                round.overdue = round.flying.size() - round.inHand.size();
+                widenIfLate();
+                advance();
+            });
+        }
+    }
+
+    private void widenIfLate() {
+        if (links.wallNs() >= lateFromNs) {
+            atOnce = Math.min(
+                    atOnce + 1, client.cluster().size() - client.cluster().quorum() + 1);
+        }
+    }
+
+    private void ask(Round asked, int validator) {
+        asked.flying.add(validator);
+        var _ = links.to(validator)
+                .call(call)
+                .whenComplete((_, _) -> asked.inHand.add(validator))
+                .thenApplyAsync(reply -> weigh(asked, validator, reply))
+                .exceptionally(error -> () -> trouble =
+                        "validator " + validator + ": " + Futures.cause(error).getMessage())
+                .thenAcceptAsync(
+                        count -> {
+                            count.run();
+                            asked.flying.remove(Integer.valueOf(validator));
+                            asked.inHand.remove(validator);
+                            asked.overdue = Math.min(asked.overdue, asked.flying.size());
+                            if (asked.equals(round)) {
+                                advance();
+                            }
+                        },
+                        links.loop());
+    }
+
+    /** Does the costly part here, and returns what the loop must then do. */
+    private Runnable weigh(Round asked, int validator, Reply reply) {
+        if (polling && reply.isNotYet()) {
+            return () -> {
+                widenIfLate();
+                if (++asked.notYet % POLLS_PER_MOVE != 0) {
+                    asked.unasked.add(Math.min(links.standing() - 1, asked.unasked.size()), validator);
+                }
+            };
+        }
+        if (reply.status() == Urls.ARCHIVED_STATUS) {
+            // Each administrator archives on its own, so this is no refusal until all have been asked.
+            return () -> {
+                asked.archived++;
+                trouble = reply.problem();
+            };
+        }
+        if (reply.blamesRequest()) {
+            Refusal refusal = new Refusal(reply.status(), reply.problem());
+            return () -> {
+                asked.heard++;
+                trouble = refusal.detail();
+                if (reply.withoutQuorum()) {
+                    asked.withoutQuorum++;
+                    asked.refusalsWithoutQuorum.merge(refusal, 1, Integer::sum);
+                } else if (asked.refusals.merge(refusal, 1, Integer::sum) == overlap) {
+                    result.completeExceptionally(refusal.explain());
+                }
+            };
+        }
+        T answer = read.apply(validator, reply);
+        if (isProof.filter(proof -> proof.test(answer)).isPresent()) {
+            return () -> result.complete(List.of(answer));
+        }
+        Object claimed = claim.apply(answer);
+        boolean mayBeOutOfDate = reply.withoutQuorum() && !isLasting.test(answer);
+        return () -> {
+            asked.heard++;
+            asked.answers.computeIfAbsent(claimed, _ -> new ArrayList<>()).add(answer);
+            if (mayBeOutOfDate) {
+                asked.withoutQuorum++;
+            } else {
+                List<T> alike = asked.current.computeIfAbsent(claimed, _ -> new ArrayList<>());
+                alike.add(answer);
+                if (alike.size() >= overlap && suffice.test(alike)) {
+                    result.complete(List.copyOf(alike));
+                }
+            }
+        };
+    }
+
+    private List<T> most(Map<Object, List<T>> answers) {
+        return answers.values().stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+    }
+
+    private String failure() {
+        if (round.withoutQuorum > 0 && round.heard - round.withoutQuorum < overlap) {
+            return "%d validators must answer, and of the %d that did, %d hear no quorum"
+                    .formatted(overlap, round.heard, round.withoutQuorum);
+        }
+        if (isProof.isPresent() && round.answers.isEmpty()) {
+            return "no validator gave an answer that verifies (" + trouble + ")";
+        }
+        return round.heard < overlap
+                ? "%d validators must answer, and %d did (%s)".formatted(overlap, round.heard, trouble)
+                : "no %d validators gave the same answer".formatted(overlap);
+    }
+}

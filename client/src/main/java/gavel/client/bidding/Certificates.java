@@ -1,0 +1,71 @@
+package gavel.client.bidding;
+
+import gavel.protocol.Cluster;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.quorum.Checks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Verifies each batch's certificate once for all the clients of a process, off their event loops. Certificates that
+ * wait together are verified together. Thread-safe.
+ */
+public final class Certificates implements AutoCloseable {
+    /** A certificate is wanted for about a round trip, so forgetting all now and then costs a few second checks. */
+    private static final int MOST_REMEMBERED = 4096;
+
+    private static final int MOST_AT_ONCE = 8;
+
+    private record Waiting(CertifiedHeader certified, CompletableFuture<Boolean> verdict) {}
+
+    private final Cluster cluster;
+    private final ExecutorService workers;
+    private final Map<CertifiedHeader, CompletableFuture<Boolean>> verdicts = new ConcurrentHashMap<>();
+
+    /** Bounded by the requests in flight, each of which waits for its certificates. */
+    private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
+
+    public Certificates(Cluster cluster, int threads) {
+        this.cluster = cluster;
+        this.workers = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("gavel-verify-", 1).daemon().factory());
+    }
+
+    CompletableFuture<Boolean> verify(CertifiedHeader certified) {
+        CompletableFuture<Boolean> fresh = new CompletableFuture<>();
+        CompletableFuture<Boolean> known = verdicts.putIfAbsent(certified, fresh);
+        if (known != null) {
+            return known;
+        }
+        if (verdicts.size() > MOST_REMEMBERED) {
+            verdicts.clear();
+        }
+        waiting.add(new Waiting(certified, fresh));
+        workers.execute(this::verifyWaiting);
+        return fresh;
+    }
+
+    @Override
+    public void close() {
+        workers.shutdown();
+    }
+
+    private void verifyWaiting() {
+        Checks checks = new Checks(cluster);
+        List<Runnable> replies = new ArrayList<>();
+        for (Waiting next; replies.size() < MOST_AT_ONCE && (next = waiting.poll()) != null; ) {
+            BooleanSupplier valid = next.certified().check(checks);
+            CompletableFuture<Boolean> verdict = next.verdict();
+            replies.add(() -> verdict.complete(valid.getAsBoolean()));
+        }
+        replies.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,2 @@
+/** The validators' time, and this machine's clocks against it. */
+package gavel.client.clock;

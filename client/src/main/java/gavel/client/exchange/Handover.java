@@ -1,0 +1,228 @@
+package gavel.client.exchange;
+
+import gavel.client.Client;
+import gavel.client.ClusterException;
+import gavel.client.Credential;
+import gavel.client.Exchange;
+import gavel.client.Futures;
+import gavel.client.ask.Inquiry;
+import gavel.client.net.Call;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Edition;
+import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Outcome;
+import gavel.protocol.ledger.Refusal;
+import gavel.wire.Digest;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Ends one cluster's log for good, and carries its final state to the next. Each step is safe to repeat. */
+public final class Handover {
+    private static final int STATUS_PATIENCE_S = 10;
+    private static final int RETRY_MS = 200;
+
+    private final Client old;
+    private final SigningKey oldKey;
+    private final Client heir;
+    private final Exchange heirsExchange;
+
+    /** Each key is the exchange's in that cluster. */
+    public Handover(Client old, SigningKey oldKey, Client heir, SigningKey heirsKey) {
+        this.old = old;
+        this.oldKey = oldKey;
+        this.heir = heir;
+        this.heirsExchange = heir.exchange(heirsKey);
+    }
+
+    /**
+     * The outcome is the first refusal, or else that of the last step. No auction may be unsettled. It fails with a
+     * {@link ClusterException}, having changed nothing, if either cluster is bound to a third. The heir's roster binds it.
+     */
+    public CompletableFuture<Outcome> run() {
+        Exchange exchange = old.exchange(oldKey);
+        if (heir.cluster().roster().epoch() != old.cluster().roster().epoch() + 1) {
+            return CompletableFuture.completedFuture(new Outcome.Refused(Refusal.BAD_SUCCESSOR, ""));
+        }
+        if (heir.cluster().roster().predecessor().isPresent()
+                && !heir.cluster().roster().succeeds(old.cluster())) {
+            return CompletableFuture.failedFuture(new ClusterException(
+                    true,
+                    "the next cluster was made to take over from cluster %s, and this is cluster %s, so nothing was done"
+                            .formatted(
+                                    heir.cluster().roster().predecessor().get(),
+                                    old.cluster().id())));
+        }
+        return Futures.then(
+                Futures.then(heirIsRunning(), _ -> finalState(old)),
+                last -> last.map(this::bequeath).orElseGet(() -> end(exchange)));
+    }
+
+    private CompletableFuture<Outcome> end(Exchange exchange) {
+        if (heir.cluster().roster().predecessor().isEmpty()) {
+            throw new ClusterException(
+                    true,
+                    "the next cluster's roster names no predecessor, so another cluster could take its place, and nothing"
+                            + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
+        }
+        CompletableFuture<Outcome> ordered = Futures.then(
+                Futures.then(Futures.then(heirHasTheRules(), _ -> heirIsAccepted(exchange)), _ -> recall(exchange)),
+                recalled -> recalled instanceof Outcome.Refused
+                        ? CompletableFuture.completedFuture(recalled)
+                        : exchange.order(Instruction.HandOver.to(heir.cluster())));
+        return Futures.then(ordered, outcome -> {
+            // A log that has ended takes no order, not even a repeat. Its final state says who inherits.
+            boolean refused = outcome instanceof Outcome.Refused && !outcome.isRefused(Refusal.HANDED_OVER);
+            return refused
+                    ? CompletableFuture.completedFuture(outcome)
+                    : Futures.then(awaitFinalState(), this::bequeath);
+        });
+    }
+
+    /** A second cluster that took over under 2.0.0 has its predecessor's names only in its log, which does not pass on. */
+    private CompletableFuture<Outcome> recall(Exchange exchange) {
+        return old.cluster().roster().epoch() == 2
+                ? exchange.recall(List.of())
+                : CompletableFuture.completedFuture(new Outcome.Repeated());
+    }
+
+    /** A handover cannot be undone, so one to a cluster that never starts would strand every balance. */
+    private CompletableFuture<List<Boolean>> heirIsRunning() {
+        return Futures.all(IntStream.range(0, heir.cluster().shards())
+                .mapToObj(this::requireRunning)
+                .toList());
+    }
+
+    /** So would one to a cluster that cannot read the final state. */
+    private CompletableFuture<Boolean> heirHasTheRules() {
+        if (heir.cluster().roster().rules() == Edition.NEWEST) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return Futures.then(
+                rules(old),
+                needed -> Futures.map(rules(heir), rules -> {
+                    if (!rules.has(needed)) {
+                        throw new ClusterException(
+                                false,
+                                "the next cluster has older rules than this one, so nothing was done: upgrade all its validators first");
+                    }
+                    return true;
+                }));
+    }
+
+    /** Otherwise the order would wait in the validators, with no answer. */
+    private CompletableFuture<Boolean> heirIsAccepted(Exchange exchange) {
+        Digest next = heir.cluster().id();
+        return Futures.map(exchange.acceptances(next), said -> {
+            int accepting = Collections.frequency(said, true);
+            if (accepting < old.cluster().quorum()) {
+                throw new ClusterException(
+                        old.cluster().size() - Collections.frequency(said, false)
+                                < old.cluster().quorum(),
+                        "only %d of this cluster's validators said that they accept the next one, and %d must, so nothing was done. Each administrator who agrees runs: gavel validator accept CONFIG %s"
+                                .formatted(accepting, old.cluster().quorum(), next));
+            }
+            return true;
+        });
+    }
+
+    private static CompletableFuture<Edition> rules(Client client) {
+        return new Inquiry<>(
+                        client,
+                        0,
+                        Call.get(Urls.RULES),
+                        reply -> reply.as(Replies.Rules.class).edition())
+                .agreed();
+    }
+
+    private CompletableFuture<Boolean> requireRunning(int shard) {
+        var answers = IntStream.rangeClosed(1, heir.cluster().size())
+                .mapToObj(validator -> heir.reader()
+                        .status(validator, shard)
+                        .thenApply(status -> status.ready()
+                                && status.cluster().equals(heir.cluster().id()))
+                        .orTimeout(STATUS_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> false))
+                .toList();
+        return Futures.map(Futures.all(answers), all -> {
+            long ready = all.stream().filter(Boolean::booleanValue).count();
+            if (ready < heir.cluster().quorum()) {
+                throw new ClusterException(
+                        false,
+                        "shard %d of the next cluster has %d validators ready and needs %d, so nothing was done"
+                                .formatted(shard, ready, heir.cluster().quorum()));
+            }
+            return true;
+        });
+    }
+
+    /** Asks every validator once. The final state proves itself, so one is enough, and the rest may have retired. */
+    public static CompletableFuture<Optional<CertifiedCheckpoint>> finalState(Client old) {
+        CompletableFuture<Optional<CertifiedCheckpoint>> found = new CompletableFuture<>();
+        var asked = IntStream.rangeClosed(1, old.cluster().size())
+                .mapToObj(validator -> old.reader()
+                        .finalState(validator)
+                        .orTimeout(STATUS_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> Optional.empty())
+                        .thenApply(last -> last.isPresent() && found.complete(last)))
+                .toList();
+        var _ = Futures.all(asked).thenRun(() -> found.complete(Optional.empty()));
+        return found;
+    }
+
+    /** A quorum certifies it a moment after the last block. */
+    private CompletableFuture<CertifiedCheckpoint> awaitFinalState() {
+        return Futures.then(
+                Futures.then(pause(), _ -> finalState(old)),
+                last -> last.map(CompletableFuture::completedFuture).orElseGet(this::awaitFinalState));
+    }
+
+    private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last) {
+        Digest successor = last.checkpoint().successor().orElseThrow();
+        if (!successor.equals(heir.cluster().id())) {
+            throw new ClusterException(
+                    true, "this cluster has handed over to cluster " + successor + ", and no other can take over");
+        }
+        return Futures.then(bequeath(last, 0), outcome -> Futures.map(spread(), _ -> outcome));
+    }
+
+    /** The old validators may retire once the handover ends, so each that answers first gets time to learn the final state. */
+    private CompletableFuture<List<Boolean>> spread() {
+        long untilNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(STATUS_PATIENCE_S);
+        return Futures.all(IntStream.rangeClosed(1, old.cluster().size())
+                .mapToObj(validator -> learns(validator, untilNs)
+                        .orTimeout(STATUS_PATIENCE_S, TimeUnit.SECONDS)
+                        .exceptionally(_ -> false))
+                .toList());
+    }
+
+    private CompletableFuture<Boolean> learns(int validator, long untilNs) {
+        return Futures.then(
+                old.reader().finalState(validator),
+                last -> last.isPresent() || System.nanoTime() - untilNs >= 0
+                        ? CompletableFuture.completedFuture(last.isPresent())
+                        : Futures.then(pause(), _ -> learns(validator, untilNs)));
+    }
+
+    private static CompletableFuture<Boolean> pause() {
+        return new CompletableFuture<Boolean>().completeOnTimeout(true, RETRY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last, int page) {
+        var ordered = Futures.then(
+                old.archive().page(last.checkpoint(), page, new Credential.Key(oldKey)),
+                bytes -> heirsExchange.order(new Instruction.Inherit(
+                        old.cluster().roster(), old.cluster().key(), last, page, bytes)));
+        return Futures.then(
+                ordered,
+                outcome -> page + 1 == last.checkpoint().pages().size() || outcome instanceof Outcome.Refused
+                        ? CompletableFuture.completedFuture(outcome)
+                        : bequeath(last, page + 1));
+    }
+}
