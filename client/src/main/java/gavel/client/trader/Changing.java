@@ -100,7 +100,7 @@ final class Changing {
         Optional<String> unlisted =
                 Optional.of(name.lot()).filter(lot -> !lot.isEmpty()).flatMap(limits::unlisted);
         if (unlisted.isPresent()) {
-            leaveOutOrRefuse(name, unlisted.get());
+            mistake(name, unlisted.get());
         } else if (!name.isOnlyPlace()) {
             withdrawFound(name, finder.liveOrWithdrawn(name));
         } else if (name.line().isEmpty()) {
@@ -126,8 +126,7 @@ final class Changing {
                             .formatted(found.get().id.line(), found.get().id.lot()));
         } else {
             decided.or(() -> found.map(bid -> bid.id))
-                    .ifPresentOrElse(
-                            id -> withdraw(name, id, found), () -> leaveOutOrRefuse(name, finder.unknown(name)));
+                    .ifPresentOrElse(id -> withdraw(name, id, found), () -> mistake(name, finder.unknown(name)));
         }
     }
 
@@ -180,20 +179,6 @@ final class Changing {
         if (bids.isEmpty()) {
             planner.add(Step.withdrawing(first, ""));
         }
-    }
-
-    /** A void bid has nothing to withdraw, which must not hold up a file's other rows. */
-    private void leaveOutOrRefuse(BidName name, String problem) {
-        finder.voided(name).stream()
-                .findFirst()
-                .ifPresentOrElse(
-                        line -> planner.add(Step.withdrawing(line, name.reference())
-                                .leftOut(line.shown()
-                                        .flatMap(view::whyVoid)
-                                        .map(why ->
-                                                "the bid on %s is void, since %s. It counts only if you place it anew"
-                                                        .formatted(line.id().lot(), why)))),
-                        () -> mistake(name, problem));
     }
 
     private boolean claim(BidName name, LineId id) {

@@ -246,18 +246,19 @@ final class LineView {
     }
 
     private State state(Word word, int at) {
-        boolean putOut = word.status().filter(LineView::meansPutOut).isPresent();
+        List<Word> nearestFirst = words.subList(0, Math.max(0, at)).reversed();
+        Optional<Word> ending =
+                nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
+        // A void entry's row does not say whether the trader had taken it back.
+        boolean putOut = word.status().filter(LineView::meansPutOut).isPresent()
+                || (word.isVoided() && ending.filter(Word::isProven).isPresent());
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
             return State.REVEALED;
         } else if (at < 0) {
             return State.EXCLUDED;
         } else if (isOut(word)) {
             return view.counts(word) && !word.excluded ? State.REFUSED : State.EXCLUDED;
-        }
-        List<Word> nearestFirst = words.subList(0, at).reversed();
-        Optional<Word> ending =
-                nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
-        if (ending.isPresent() || putOut) {
+        } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
         } else if (nearestFirst.stream().anyMatch(this::isPending) || mayBePlacedUnseen(word) || mayNotOpen(word)) {
             return State.UNCONFIRMED;

@@ -4,7 +4,6 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.client.trader.Rows.Naming;
 import gavel.client.trader.Rows.Row;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +61,7 @@ final class Placing {
         this.othersId = lot + " "
                 + others.stream().map(bid -> bid.id.line()).sorted().toList().hashCode();
         this.endedElsewhere = endedElsewhere();
-        this.unread = view.unreadListing().map(why -> Slip.about(Slip.Kind.UNREAD, "earlier", why));
+        this.unread = unread().map(why -> Slip.about(Slip.Kind.UNREAD, why, why));
         this.awaitsOwnBook =
                 view.staged().getOrDefault(lot, Map.of()).values().stream().anyMatch(Word::isOwn);
     }
@@ -166,19 +165,33 @@ final class Placing {
      * reached is not among them, since a thief may have been the one to end it. Nor is one that only moved.
      */
     private Map<Optional<Ask>, List<Word>> endedElsewhere() {
-        boolean hasOldLines = view.listings().stream().anyMatch(Words::mayHaveChosenLines);
-        List<LineView> lines = Stream.concat(
-                        hasOldLines ? view.on(lot).stream() : Stream.empty(), view.voidOn(lot).stream())
-                .toList();
-        Set<Map.Entry<Optional<Ask>, Long>> last = lines.stream()
+        Stream<LineView> untouchedVoid = view.voidOn(lot).stream()
+                .filter(line -> view.line(line.id()).top().isEmpty());
+        Set<Object> last = Stream.concat(view.on(lot).stream(), untouchedVoid)
                 .flatMap(line -> line.top().stream())
-                .map(top -> Map.entry(top.amount, top.name()))
-                .collect(Collectors.toCollection(HashSet::new));
-        return lines.stream()
+                .map(Placing::identity)
+                .collect(Collectors.toSet());
+        boolean hasOldLines = view.listings().stream().anyMatch(Words::mayHaveChosenLines);
+        return Stream.concat(hasOldLines ? view.on(lot).stream() : Stream.empty(), view.voidOn(lot).stream())
                 .flatMap(LineView::givenBids)
                 .filter(bid -> view.isVoid(bid) ? !view.isBarred(bid) : bid.listing.mayHaveChosenLines())
-                .filter(bid -> !last.contains(Map.entry(bid.amount, bid.name())))
+                .filter(bid -> !last.contains(identity(bid)))
                 .collect(Collectors.groupingBy(bid -> bid.amount));
+    }
+
+    private static Object identity(Word bid) {
+        return bid.amount.<Object>map(ask -> Map.entry(ask, bid.name())).orElse(bid);
+    }
+
+    /** Why the folder cannot tell whether a row is stale, if it cannot. */
+    private Optional<String> unread() {
+        boolean lacksKey = endedElsewhere.getOrDefault(Optional.<Ask>empty(), List.of()).stream()
+                .anyMatch(view::isVoid);
+        return view.unreadListing()
+                .or(() -> Optional.of(
+                                "a bid on %s was withdrawn or replaced before the postponement, and the folder lacks the key to read it, so it cannot tell whether this is that bid"
+                                        .formatted(lot))
+                        .filter(_ -> lacksKey));
     }
 
     private Optional<String> withItsReference(Row row) {

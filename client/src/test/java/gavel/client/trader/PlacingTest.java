@@ -198,6 +198,33 @@ class PlacingTest {
     }
 
     @Test
+    void soIsAVoidBidWhoseLotWasWithdrawnFromSince() {
+        main.send(place(wish("east", 80, ""), wish("south", 70, "")));
+        auction.changeKey();
+        main.keys.add(auction.key);
+        auction.postpone();
+        main.send(withdraw("east"));
+        assertThat(main.mistakes(place(wish("east", 80, ""), wish("south", 70, ""))))
+                .singleElement()
+                .asString()
+                .contains("lot east", "was given before");
+    }
+
+    @Test
+    void aFolderThatLacksTheOldKeyCannotTellWhetherARowIsStale() {
+        main.send(place(wish("east", 80, ""), wish("south", 70, "")));
+        main.send(withdraw("east"));
+        auction.changeKey();
+        auction.postpone();
+        assertThat(auction.machine()
+                        .plan(place(wish("east", 80, ""), wish("south", 70, "")), Consent.NONE)
+                        .unallowed())
+                .singleElement()
+                .matches(slip ->
+                        slip.kind() == Slip.Kind.UNREAD && slip.message().contains("on east"));
+    }
+
+    @Test
     void aWaitingBidCountsBesideANewOneButNotOnItsOwnLine() {
         main.send(place(step(30, "base"), wish("north", 100, "a")));
         auction.postpone();

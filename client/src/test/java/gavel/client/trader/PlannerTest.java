@@ -5,12 +5,10 @@ import static gavel.client.trader.PaperAuction.money;
 import static gavel.client.trader.PaperAuction.place;
 import static gavel.client.trader.PaperAuction.replace;
 import static gavel.client.trader.PaperAuction.step;
-import static gavel.client.trader.PaperAuction.verdicts;
 import static gavel.client.trader.PaperAuction.wish;
 import static gavel.client.trader.PaperAuction.withdraw;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.PaperAuction.Machine;
 import gavel.client.trader.PaperAuction.Way;
 import gavel.client.trader.Plan.Step;
@@ -148,7 +146,7 @@ class PlannerTest {
     void aBidOnADroppedLotIsVoidAndStaysSoWhenTheLotComesBack() {
         main.send(place("east", 77));
         auction.postpone(500, "north");
-        assertThat(verdicts(main.send(withdraw("east")))).containsExactly(Verdict.LEFT_OUT);
+        assertThat(main.mistakes(withdraw("east"))).containsExactly("day has no lot east");
         auction.postpone();
         main.send(again());
         assertThat(auction.standing()).isEmpty();
