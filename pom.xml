@@ -13,6 +13,7 @@
     <module>crypto</module>
     <module>protocol</module>
     <module>core</module>
+    <module>sheet</module>
     <module>client</module>
     <module>node</module>
     <module>rehearsal</module>
@@ -65,6 +66,16 @@
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-csv</artifactId>
         <version>1.14.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-compress</artifactId>
+        <version>1.28.0</version>
+      </dependency>
+      <dependency>
+        <groupId>commons-io</groupId>
+        <artifactId>commons-io</artifactId>
+        <version>2.20.0</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

@@ -1,8 +1,8 @@
 package gavel.cli;
 
 import gavel.client.Futures;
-import gavel.client.sheet.Sheet;
 import gavel.protocol.file.Json;
+import gavel.sheet.Sheet;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package gavel.cli;
 
-import gavel.client.sheet.Report;
 import gavel.protocol.Listing;
 import gavel.protocol.market.Product;
+import gavel.sheet.Report;
 import java.util.function.Function;
 
 /** What a lot delivers, under the same headings in every table. */

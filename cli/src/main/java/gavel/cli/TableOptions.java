@@ -1,8 +1,8 @@
 package gavel.cli;
 
-import gavel.client.sheet.Report;
 import gavel.protocol.file.DurableFiles;
 import gavel.protocol.file.FileFormat;
+import gavel.sheet.Report;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,13 +1,13 @@
 package gavel.cli.desk;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import gavel.client.sheet.Sheet;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Statement;
 import gavel.node.web.LoopbackServer;
 import gavel.node.web.Page;
 import gavel.protocol.file.Json;
+import gavel.sheet.Sheet;
 import gavel.wire.Digest;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;

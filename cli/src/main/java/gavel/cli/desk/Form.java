@@ -1,8 +1,5 @@
 package gavel.cli.desk;
 
-import gavel.client.sheet.Decimals;
-import gavel.client.sheet.Sheet;
-import gavel.client.sheet.Texts;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Repricing;
@@ -11,6 +8,9 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.market.Product;
+import gavel.sheet.Decimals;
+import gavel.sheet.Sheet;
+import gavel.sheet.Texts;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;

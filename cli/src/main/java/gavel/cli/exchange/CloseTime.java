@@ -1,7 +1,7 @@
 package gavel.cli.exchange;
 
 import gavel.client.clock.Times;
-import gavel.client.sheet.Texts;
+import gavel.sheet.Texts;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

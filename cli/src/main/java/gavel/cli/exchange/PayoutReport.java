@@ -1,9 +1,9 @@
 package gavel.cli.exchange;
 
 import gavel.cli.Words;
-import gavel.client.sheet.Report;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Payout;
+import gavel.sheet.Report;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package gavel.cli.trade;
 
-import gavel.client.sheet.Texts;
 import gavel.protocol.market.Product;
+import gavel.sheet.Texts;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

@@ -2,11 +2,11 @@ package gavel.cli.validator;
 
 import gavel.cli.Action;
 import gavel.cli.Exit;
-import gavel.client.sheet.SavedText;
 import gavel.node.keys.KeyBackup;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.file.Drafts;
 import gavel.protocol.file.DurableFiles;
+import gavel.sheet.SavedText;
 import gavel.wire.Digest;
 import java.io.Console;
 import java.io.IOException;

@@ -8,10 +8,10 @@ import static gavel.cli.validator.ReleasesTest.RELEASES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import gavel.client.sheet.Sheet;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.Folders;
+import gavel.sheet.Sheet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

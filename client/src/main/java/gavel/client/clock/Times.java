@@ -1,6 +1,6 @@
 package gavel.client.clock;
 
-import gavel.client.sheet.Texts;
+import gavel.sheet.Texts;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;

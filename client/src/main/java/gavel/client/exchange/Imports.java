@@ -1,16 +1,16 @@
 package gavel.client.exchange;
 
 import gavel.client.clock.Times;
-import gavel.client.sheet.PriceUnit;
-import gavel.client.sheet.Row;
-import gavel.client.sheet.Sheet;
-import gavel.client.sheet.Texts;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.market.Delivery;
 import gavel.protocol.market.Product;
+import gavel.sheet.PriceUnit;
+import gavel.sheet.Row;
+import gavel.sheet.Sheet;
+import gavel.sheet.Texts;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

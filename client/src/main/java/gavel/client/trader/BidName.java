@@ -1,10 +1,10 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.Row;
-import gavel.client.sheet.Sheet;
-import gavel.client.sheet.Texts;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Line;
+import gavel.sheet.Row;
+import gavel.sheet.Sheet;
+import gavel.sheet.Texts;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.Texts;
 import gavel.protocol.bid.Line;
+import gavel.sheet.Texts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.Mistakes;
+import gavel.sheet.Mistakes;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,7 +1,7 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.Sheet;
 import gavel.protocol.Money;
+import gavel.sheet.Sheet;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.Texts;
+import gavel.sheet.Texts;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

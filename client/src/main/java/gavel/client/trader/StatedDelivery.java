@@ -1,10 +1,10 @@
 package gavel.client.trader;
 
 import gavel.client.clock.Times;
-import gavel.client.sheet.Row;
-import gavel.client.sheet.Texts;
 import gavel.protocol.Listing;
 import gavel.protocol.market.Product;
+import gavel.sheet.Row;
+import gavel.sheet.Texts;
 import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package gavel.client.trader;
 
-import gavel.client.sheet.PriceUnit;
-import gavel.client.sheet.Row;
-import gavel.client.sheet.Sheet;
-import gavel.client.sheet.Texts;
 import gavel.protocol.Money;
 import gavel.protocol.Names;
+import gavel.sheet.PriceUnit;
+import gavel.sheet.Row;
+import gavel.sheet.Sheet;
+import gavel.sheet.Texts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

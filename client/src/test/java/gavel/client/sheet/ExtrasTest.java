@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.exchange.Imports;
 import gavel.client.trader.Wish;
+import gavel.sheet.Sheet;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

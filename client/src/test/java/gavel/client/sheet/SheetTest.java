@@ -15,6 +15,8 @@ import gavel.client.exchange.Imports;
 import gavel.client.trader.Wish;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
+import gavel.sheet.Report;
+import gavel.sheet.Sheet;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.time.LocalDate;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.client.exchange.Imports;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Wish;
+import gavel.sheet.Sheet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import java.time.DayOfWeek;
 import java.time.Month;

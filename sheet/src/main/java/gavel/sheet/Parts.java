@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import java.io.IOException;
 import java.io.InputStream;

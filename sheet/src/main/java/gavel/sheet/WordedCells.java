@@ -1,6 +1,6 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
-import static gavel.client.sheet.Parts.attribute;
+import static gavel.sheet.Parts.attribute;
 
 import java.util.HashMap;
 import java.util.Map;

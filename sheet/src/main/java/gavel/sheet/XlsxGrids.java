@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

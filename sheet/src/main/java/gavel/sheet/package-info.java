@@ -1,2 +1,2 @@
 /** The one reader of the CSV and xlsx files that people save, and the writer of files that they will open. */
-package gavel.client.sheet;
+package gavel.sheet;

@@ -1,7 +1,7 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
-import static gavel.client.sheet.Parts.attribute;
-import static gavel.client.sheet.Parts.file;
+import static gavel.sheet.Parts.attribute;
+import static gavel.sheet.Parts.file;
 
 import java.util.HashMap;
 import java.util.List;

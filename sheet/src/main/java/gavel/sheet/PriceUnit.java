@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import java.util.Locale;
 import java.util.regex.MatchResult;

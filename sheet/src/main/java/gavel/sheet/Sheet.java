@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import gavel.protocol.file.Presence;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package gavel.client.sheet;
+package gavel.sheet;
 
 import java.util.List;
 import java.util.Optional;
