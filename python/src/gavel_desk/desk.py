@@ -99,7 +99,7 @@ class Auction:
             error = NeedsAttention if answer["verdict"] == "needs_attention" else Unconfirmed
             raise error("\n".join(answer["reasons"]))
         counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
-        return Booked(commit=answer.get("commit"), notes=answer["notes"], **counts)
+        return Booked(commit=answer.get("commit"), notes=answer.get("notes", []), **counts)
 
     def withdraw_all(self) -> Booked:
         """Sets the empty book."""
