@@ -96,16 +96,20 @@ class WaitingForAQuorumTest {
     }
 
     @Test
-    void aWithdrawalNeedsOnlyTheTimeUnlessItHasWaited() {
+    void aWithdrawalNeedsOnlyTheTimeUnlessItHasWaited() throws IOException {
+        Bids standby =
+                new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
         Moment now = Moment.now();
         long minuteNs = Duration.ofMinutes(1).toNanos();
         Caller waited = () -> new Moment(now.wallNs() - minuteNs, now.stopwatchNs() - minuteNs);
 
-        assertThatThrownBy(() -> venue.weather.with(Fault.UNLISTED, () -> send(WITHDRAW, waited)))
+        assertThatThrownBy(() -> venue.weather.with(
+                        Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, waited)))
                 .isInstanceOf(NotSent.class);
         assertThat(standing()).containsExactly("north 100");
 
-        var _ = venue.weather.with(Fault.UNLISTED, () -> send(WITHDRAW, givenNow()));
+        var _ = venue.weather.with(
+                Fault.UNLISTED, () -> standby.send(WITHDRAW, Consent.NONE, Progress.NONE, givenNow()));
         assertThat(standing()).isEmpty();
     }
 

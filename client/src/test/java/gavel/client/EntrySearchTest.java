@@ -200,7 +200,7 @@ class EntrySearchTest extends OnScriptedCluster {
                 .join();
         assertThat(found.shortfall().orElseThrow().isRefusal()).isFalse();
         assertThat(found.timeNs()).isEmpty();
-        assertThat(client.clock().runningNs()).isEmpty();
+        assertThat(client.clock().passedNs()).isEmpty();
     }
 
     @Test

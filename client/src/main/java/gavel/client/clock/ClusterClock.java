@@ -75,14 +75,9 @@ public final class ClusterClock {
         return checked.thenApply(_ -> ofQuorum().orElseThrow().leastNs(Moment.now()));
     }
 
-    /** A quorum's last reading plus the time since. It is empty if there is none, or if the machine may have slept since. */
-    public OptionalLong runningNs() {
-        return passedNs(ofQuorum().filter(reading -> reading.isRunning(Moment.now())));
-    }
-
-    /** The same even after a sleep. That time has passed, but perhaps long ago. */
+    /** A quorum's last reading, if there is one, plus the time since. After a sleep that time may have passed long ago. */
     public OptionalLong passedNs() {
-        return passedNs(ofQuorum());
+        return ofQuorum().stream().mapToLong(it -> it.passedNs(Moment.now())).findAny();
     }
 
     /** The time to show to a person. It asks unless it has a reading of the last minute, and fails if too few answer. */
@@ -140,10 +135,6 @@ public final class ClusterClock {
 
     private Optional<ClockReading> ofQuorum() {
         return recent.stream().findFirst();
-    }
-
-    private static OptionalLong passedNs(Optional<ClockReading> reading) {
-        return reading.stream().mapToLong(it -> it.passedNs(Moment.now())).findAny();
     }
 
     private CompletableFuture<ClockReading> fresh() {

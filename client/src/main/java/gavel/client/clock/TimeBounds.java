@@ -14,10 +14,6 @@ public record TimeBounds(Moment at, long leastNs, long mostNs) {
         return !moment.until(at).isNegative();
     }
 
-    public Duration width() {
-        return Duration.ofNanos(mostNs - leastNs);
-    }
-
     /** It is zero for a time within the bounds. */
     public Duration distanceTo(long timeNs) {
         return Duration.ofNanos(Math.max(0, Math.max(leastNs - timeNs, timeNs - mostNs)));

@@ -10,11 +10,14 @@ import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.file.Evidence;
 import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -142,18 +145,20 @@ public final class Bids {
         return send(new Request.Withdraw(names), Consent.NONE, progress);
     }
 
-    /** Withdraws one bid and returns it. It throws unless that is confirmed, and also if the lot showed no bid. */
+    /** Withdraws a bid, or all on a lot, and returns the first. It throws unless that is confirmed, and also if there was none. */
     public OwnBid withdraw(String which) {
-        Outcome.Row row =
-                withdraw(List.of(BidName.of(which)), Progress.NONE).rows().getFirst();
-        if (row.why().isPresent()) {
-            throw new ClusterException(
-                    row.verdict() != Verdict.UNCONFIRMED,
-                    "the withdrawal is not confirmed: " + row.why().get());
+        Outcome outcome = withdraw(List.of(BidName.of(which)), Progress.NONE);
+        for (Outcome.Row row : outcome.rows()) {
+            if (row.why().isPresent()) {
+                throw new ClusterException(
+                        row.verdict() != Verdict.UNCONFIRMED,
+                        "the withdrawal is not confirmed: " + row.why().get());
+            }
         }
-        return row.bid()
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "there was no bid to withdraw on " + row.step().lot()));
+        return outcome.bids().stream()
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there was no bid to withdraw on "
+                        + outcome.rows().getFirst().step().lot()));
     }
 
     /** Reads the cluster and sends nothing. Without a quorum it gives what the folder has, with a doubt. */
@@ -286,17 +291,23 @@ public final class Bids {
         }
         // A revocation or a suspension may have put the bids out, and validators no longer tell this key.
         boolean barred = reading.refusal().isPresent() && !auction.info().hasEnded();
-        return auction.look(view -> new Statement(
-                view.auction(),
-                Stream.concat(
-                                view.bids().stream()
-                                        .map(bid -> bid.answering("", barred && bid.state() == State.ACKNOWLEDGED)),
-                                auction.stores(view)
-                                        .flatMap(store -> store.outageEntries().unsent()))
-                        .toList(),
-                view.earlier(),
-                auction.exposure(view),
-                auction.caveats(view, reading, outageAlerts(view), notes).orInDoubt(pendingBook(view))));
+        return auction.look(view -> {
+            Set<String> awaitingACommit =
+                    view.lotsAwaitingACommit(Word::isOwn, _ -> true).collect(Collectors.toSet());
+            List<OwnBid> bids = Stream.concat(
+                            view.bids().stream()
+                                    .map(bid -> bid.answering(
+                                            "",
+                                            bid.state() == State.ACKNOWLEDGED
+                                                    && (barred || awaitingACommit.contains(bid.lot())))),
+                            auction.stores(view)
+                                    .flatMap(store -> store.outageEntries().unsent()))
+                    .toList();
+            Caveats caveats = auction.caveats(view, reading, outageAlerts(view), notes)
+                    .orInDoubt(pendingBook(awaitingACommit))
+                    .orInDoubt(unshownWithdrawal(view, bids));
+            return new Statement(view.auction(), bids, view.earlier(), auction.exposure(view), caveats);
+        });
     }
 
     private List<String> outageAlerts(View view) {
@@ -325,13 +336,27 @@ public final class Bids {
                 : view.line(word.id).top().filter(word::saysTheSame).isPresent();
     }
 
-    private Optional<String> pendingBook(View view) {
+    private Optional<String> pendingBook(Set<String> awaitingACommit) {
         if (trader.booksUnderWay.contains(auction.id)) {
             return Optional.of("a book is being set");
         }
         return Optional.of("a book from this folder may yet count: set a book to settle that")
-                .filter(_ -> view.lotsAwaitingACommit(Word::isOwn, _ -> true)
-                        .findAny()
-                        .isPresent());
+                .filter(_ -> !awaitingACommit.isEmpty());
+    }
+
+    /** The bid that such a one is to end may be on its way from another machine. */
+    private static Optional<String> unshownWithdrawal(View view, List<OwnBid> bids) {
+        Set<Digest> shown = bids.stream()
+                .flatMap(bid -> bid.change().stream())
+                .map(OwnBid.Change::slot)
+                .collect(Collectors.toSet());
+        return unfinished(view).stream()
+                .filter(word -> word.isWithdrawal()
+                        && !shown.contains(word.slot)
+                        && !view.auction().hasEnded())
+                .findFirst()
+                .map(word ->
+                        "your withdrawal on %s is unconfirmed, so it may not end a bid that is on its way: give it again if you still mean it"
+                                .formatted(word.id.lot()));
     }
 }

@@ -78,7 +78,10 @@ final class Command {
             requireCancellations();
         }
         List<TimeBounds> times = times();
-        if (!caller.goesAhead()) {
+        if (times.stream().noneMatch(it -> it.isSince(caller.given()))) {
+            // The client keeps only a few, and those of slower reads may have come last.
+            throw new NotSent(new ClusterException(false, "the validators' time is not known"));
+        } else if (!caller.goesAhead()) {
             throw refusal("its caller no longer waited for it");
         }
         Stored stored = store(caller, reading, times);

@@ -21,9 +21,18 @@ record Committing(OwnAuction auction, List<Word> members, Progress progress, Dur
     /** @param objection why validators turned the commit away, if they did */
     record Sent(Digest slot, Optional<Reason> objection) {
 
-        /** Present until the commit has a receipt. */
+        boolean wasCutOff() {
+            return objection.equals(Optional.of(Reason.CANCELLED));
+        }
+
+        /** Present while the commit may or may not count. */
         Optional<String> doubt(View view) {
-            return view.present().sets().in(slot).filter(Word::isProven).isPresent()
+            return wasCutOff()
+                            || view.present()
+                                    .sets()
+                                    .in(slot)
+                                    .filter(Word::isProven)
+                                    .isPresent()
                     ? Optional.empty()
                     : Optional.of("the book's commit has no receipt%s, so either all of the book counts or none of it"
                             .formatted(objection
@@ -54,10 +63,13 @@ record Committing(OwnAuction auction, List<Word> members, Progress progress, Dur
         Fact found = new Fact.Found(commit, "", Optional.empty(), false);
         if (fate instanceof Fate.Acknowledged(Receipt receipt)) {
             learn(found, new Fact.Receipts(receipt.next(), List.of(new Fact.Leaf(slot, receipt.path()))));
-        } else if (fate instanceof Fate.Refused(Reason reason) && reason != Reason.CANCELLED) {
-            // One that a cancellation cut off may be on validators' disks, and its book then waits.
+        } else if (fate instanceof Fate.Refused(Reason reason)) {
             learn(found, new Fact.TurnedAway(slot, reason));
-            throw notSet(List.of(fate));
+            // One that a cancellation cut off may be on validators' disks, so its book is what waits for the next
+            // listing.
+            if (reason != Reason.CANCELLED) {
+                throw notSet(List.of(fate));
+            }
         }
         return new Sent(slot, fate.against());
     }

@@ -31,14 +31,14 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         boolean answered = auction.look(
                 _ -> words.isEmpty() || words.stream().anyMatch(word -> word.isProven() || word.against.isPresent()));
         Reading reading = answered ? Survey.awaitOnAnyLine(read, patience) : Survey.await(read, BRIEF);
-        Outcome outcome = judge(reading, reading.doubt(), Optional.empty());
+        Outcome outcome = judge(reading, reading.doubt(), stored.sealed(), Optional.empty());
         if (reading.shortfall().isPresent() || outcome.conclusion() != Outcome.Conclusion.UNCONFIRMED) {
             return outcome;
         }
         // Another thread's later word may be on its way. Its receipt settles this one too.
         Set<String> lots = lots();
         auction.sender.awaitOthers(word -> lots.contains(word.id.lot()) && !words.contains(word), patience);
-        return judge(reading, reading.doubt(), Optional.empty());
+        return judge(reading, reading.doubt(), stored.sealed(), Optional.empty());
     }
 
     private Outcome deliverBook() {
@@ -49,7 +49,8 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         Reading reading = Survey.awaitOnAnyLine(read, patience);
         Optional<String> doubt = sent.flatMap(it -> auction.look(it::doubt))
                 .or(() -> reading.doubt().map(why -> "the book could not be read back, since " + why));
-        return judge(reading, doubt, sent.map(Committing.Sent::slot));
+        boolean wasCutOff = sent.filter(Committing.Sent::wasCutOff).isPresent();
+        return judge(reading, doubt, wasCutOff ? stored.sealed() : List.of(), sent.map(Committing.Sent::slot));
     }
 
     /** A request that did not wait for the folder to catch up does not wait for that now. */
@@ -65,7 +66,8 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
         return stored.planned().steps().stream().map(Plan.Step::lot).collect(Collectors.toSet());
     }
 
-    private Outcome judge(Reading reading, Optional<String> doubt, Optional<Digest> commit) {
+    /** @param words those that the rows are judged by. The rows of a book go by what stands */
+    private Outcome judge(Reading reading, Optional<String> doubt, List<Word> words, Optional<Digest> commit) {
         auction.sender.collect();
         List<String> unwritten = auction.trader.stores.flush();
         boolean isBook = stored.planned().together();
@@ -73,7 +75,7 @@ record Delivery(OwnAuction auction, Request request, Command.Stored stored, Prog
             Verdicts verdicts = new Verdicts(
                     request,
                     stored.planned(),
-                    isBook ? List.of() : stored.sealed(),
+                    words,
                     view,
                     doubt,
                     auction.trader.client.clock().strays());

@@ -98,8 +98,7 @@ final class Skipping {
     }
 
     private Stream<Word> books(FoundEntries found) {
-        return commits(found)
-                .filter(commit -> commit.sweeps() && revision(commit) <= words.leastSeen(revision(commit)));
+        return commits(found).filter(commit -> commit.sweeps() && !words.looksBelowBooks());
     }
 
     private Stream<Word> commits(FoundEntries found) {

@@ -12,7 +12,6 @@ import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LotHistory;
-import gavel.protocol.bid.Scope;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
@@ -68,8 +67,8 @@ final class Words {
 
     private final Map<Digest, Rank> ties = new HashMap<>();
     private boolean lacksPast;
-    private final Set<Word> conditionals = new HashSet<>();
-    private boolean hasPlainBid;
+
+    private boolean looksBelowBooks;
 
     private final Holdings holdings = new Holdings(this);
     private final Skipping skipping = new Skipping(this);
@@ -168,26 +167,16 @@ final class Words {
 
     /** Whether those may bear on what stands, or on its rank. */
     boolean needsPast() {
-        return horizon == 0 || leastSeen(horizon) < horizon;
+        return horizon == 0 || looksBelowBooks;
     }
 
     Skipping skipping() {
         return skipping;
     }
 
-    /** The lowest revision that may bear on what stands, though a book with this one has swept it. */
-    long leastSeen(long book) {
-        // No sweep ends a plain bid, so an earlier book may have its withdrawal.
-        return hasPlainBid
-                ? 0
-                : conditionals.stream()
-                        .filter(change -> change.precedence.revision() >= book
-                                && change.mayLapse()
-                                && !change.wasRefusedForItself()
-                                && !isEnded(change))
-                        .mapToLong(change -> ((Scope.Conditional) change.scope()).seen())
-                        .min()
-                        .orElse(Long.MAX_VALUE);
+    /** Whether it has a plain bid or a conditional change, whose fate may rest on a swept book. Only listings before 6.0.0 do. */
+    boolean looksBelowBooks() {
+        return looksBelowBooks;
     }
 
     /** Leaves it as a new process finds it, once a {@link Shortcut} has been written. */
@@ -241,14 +230,6 @@ final class Words {
     /** Whether every word has this key, and none has been put out. */
     boolean isAllUnder(Optional<VerifyingKey> key) {
         return voided.isEmpty() && keys.stream().allMatch(used -> key.equals(Optional.of(used)));
-    }
-
-    /** Whether an entry with this key is known to count. */
-    boolean hasReceiptUnder(VerifyingKey key) {
-        return keys.contains(key)
-                && !voided.contains(key)
-                && all().stream()
-                        .anyMatch(word -> word.isProven() && word.entry.key(0).equals(key));
     }
 
     /** Whether any word's row is known. */
@@ -398,7 +379,6 @@ final class Words {
         sets.remove(word);
         bySlot.remove(word.slot);
 
-        conditionals.remove(word);
         unproven.remove(word);
         lines.remove(word);
         touch(word);
@@ -447,19 +427,6 @@ final class Words {
         return new LineIndex(Comparator.comparing(word -> word.precedence), (_, other) -> other.isProven());
     }
 
-    /** Whether a later word is sure to have put it out, so that it no longer matters if it lapsed. */
-    private boolean isEnded(Word change) {
-        boolean byMark = lines.hasMarks() && change.sealedMark != Entries.NO_MARK;
-        return lines.words(change.id.lot())
-                .filter(word -> word.isProven()
-                        && !conditionals.contains(word)
-                        && word.precedence.revision() > change.precedence.revision())
-                .anyMatch(word -> word.sweeps()
-                        || (byMark
-                                ? word.sealedMark == change.sealedMark
-                                : word.id.equals(change.id) && word.scope().equals(Scope.LINE)));
-    }
-
     private void reachDownTo(long revision) {
         if (revision < horizon) {
             horizon = 0;
@@ -467,10 +434,7 @@ final class Words {
     }
 
     private void index(Word word) {
-        if (word.scope() instanceof Scope.Conditional) {
-            conditionals.add(word);
-        }
-        hasPlainBid |= word.precedence.revision() == 0;
+        looksBelowBooks |= word.precedence.revision() == 0 || word.mayLapse();
         reachDownTo(word.precedence.revision() - 1);
         bySlot.put(word.slot, word);
         keys.add(word.entry.key(0));
