@@ -10,6 +10,7 @@ import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
 import java.nio.file.Path;
@@ -75,11 +76,13 @@ public class TraderSpeed {
         var auction = Futures.await(client.reader().auction(name));
         var bidding = client.bidding(auction.id(), auction.closeNs(), 0);
         var bidder = new Sealer.Bidder(folder.keys().getFirst(), 0);
-        List<Sealer.Draft> drafts = IntStream.range(0, count)
-                .mapToObj(i -> new Sealer.Draft(bidder, i % LOTS, new Money(10_000), new Money(20_000), Optional.empty()))
-                .toList();
+        var random = new SecureRandom();
         for (int round = 0; round < ROUNDS; round++) {
-            var entries = bidding.sealer().bids(drafts, new SecureRandom());
+            Revision now = Futures.await(bidding.revision());
+            List<Sealer.Value> values = IntStream.range(0, count)
+                    .mapToObj(i -> Sealer.Value.onNewLine(bidder, i % LOTS, now, new Money(10_000), new Money(20_000), random))
+                    .toList();
+            var entries = bidding.sealer().seal(values, random);
             long startNs = System.nanoTime();
             Futures.await(Futures.all(bidding.send(entries))).forEach(fate -> fate.rank().orElseThrow());
             System.out.println((System.nanoTime() - startNs) / 1_000_000);

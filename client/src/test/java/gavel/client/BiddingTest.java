@@ -1,5 +1,8 @@
 package gavel.client;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.client.ScriptedCluster.LIARS;
 import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
@@ -164,7 +167,7 @@ class BiddingTest extends OnScriptedCluster {
         Sealer sealer = new Sealer(servers.cluster, AUCTION);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
         Entries bid =
-                sealer.bids(List.of(new Sealer.Draft(bidder, 0, new Money(5), new Money(9), Optional.empty())), random);
+                sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)), random);
         assertThat(send(sealer.sign(brokenAt(bid, Entries.PROOF_AT).bytes(), List.of(bidder)), LATER))
                 .containsExactly(new Fate.Unknown(Reason.BAD_PROOF));
     }
@@ -466,9 +469,9 @@ class BiddingTest extends OnScriptedCluster {
     }
 
     private Entries bids(int count) {
-        Sealer.Draft draft = new Sealer.Draft(
-                new Sealer.Bidder(SigningKey.generate(random), 0), 0, new Money(5), new Money(9), Optional.empty());
-        return new Sealer(servers.cluster, AUCTION).bids(Collections.nCopies(count, draft), random);
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
+        return new Sealer(servers.cluster, AUCTION).seal(Stream.generate(draft).limit(count).toList(), random);
     }
 
     private void acknowledge(Asked asked) {

@@ -1,5 +1,8 @@
 package gavel.client;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,11 +29,11 @@ class BurstCopiesTest extends OnScriptedCluster {
         client.keeps = _ -> true;
         client.runMs(CLOSE_MS - leftMs - client.nowMs());
         Random random = new Random(1);
-        Sealer.Draft draft = new Sealer.Draft(
-                new Sealer.Bidder(SigningKey.generate(random), 0), 0, new Money(5), new Money(9), Optional.empty());
+        Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
 
         client.sendTogether(
-                new Sealer(servers.cluster, Digest.ZERO).bids(Collections.nCopies(Delivery.BURST, draft), random));
+                new Sealer(servers.cluster, Digest.ZERO).seal(Stream.generate(draft).limit(Delivery.BURST).toList(), random));
         client.runMs(20);
         if (noticed) {
             client.kept.forEach(Errands.Listener::onNotice);

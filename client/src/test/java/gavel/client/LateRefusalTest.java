@@ -1,5 +1,8 @@
 package gavel.client;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
@@ -77,7 +80,7 @@ class LateRefusalTest extends OnScriptedCluster {
     private Entries entry() {
         Random random = new Random(1);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        Sealer.Draft draft = new Sealer.Draft(bidder, 0, new Money(5), new Money(9), Optional.empty());
-        return new Sealer(servers.cluster, Digest.ZERO).bids(List.of(draft), random);
+        Sealer.Value draft = Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
+        return new Sealer(servers.cluster, Digest.ZERO).seal(List.of(draft), random);
     }
 }

@@ -1,5 +1,7 @@
 package gavel.client;
 
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.LIARS;
 import static gavel.client.ScriptedCluster.QUORUM;
@@ -223,8 +225,8 @@ class OutageTest extends OnScriptedCluster {
     }
 
     private Entries entry() {
-        Sealer.Draft draft = new Sealer.Draft(BIDDER, 0, new Money(5), new Money(9), Optional.empty());
-        return new Sealer(servers.cluster, Digest.ZERO).bids(List.of(draft), random);
+        Sealer.Value draft = Sealer.Value.onNewLine(BIDDER, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
+        return new Sealer(servers.cluster, Digest.ZERO).seal(List.of(draft), random);
     }
 
     private Answers acknowledge(Request request) {

@@ -1,5 +1,8 @@
 package gavel.client;
 
+import gavel.protocol.bid.Line;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
@@ -57,8 +60,7 @@ class WindowTest extends OnScriptedCluster {
 
     @Test
     void aFileThatFindsNoRoomHoldsUpNeitherWithdrawalsNorAnotherAccount() {
-        Entries withdrawals = request(sealer.withdrawal(
-                BIDDER, 0, Change.first(new Digest(1, 2, 3, 4)).at(0)));
+        Entries withdrawals = request(sealer.seal(List.of(Sealer.Value.withdrawal(BIDDER, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK)), random));
         Entries others = request(bid(new Sealer.Bidder(SigningKey.generate(random), 0)));
         client.script = request -> List.of(withdrawals, others).contains(request.entries())
                 ? acknowledge(request)
@@ -115,7 +117,7 @@ class WindowTest extends OnScriptedCluster {
     }
 
     private Entries bid(Sealer.Bidder bidder) {
-        return sealer.bids(List.of(new Sealer.Draft(bidder, 0, new Money(5), new Money(9), Optional.empty())), random);
+        return sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)), random);
     }
 
     private Answers acknowledge(Request request) {

@@ -1,5 +1,8 @@
 package gavel.core;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.HeapSpace;
@@ -566,12 +569,12 @@ class SmallHeapTest {
     /** In the lanes of the three large ones, in turn. */
     private void bid(Digest auction, int bids) {
         Sealer sealer = new Sealer(keys.cluster(), auction);
-        var draft = new Sealer.Draft(new Sealer.Bidder(trader, 0), 0, Money.ZERO, Money.ZERO, Optional.empty());
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(new Sealer.Bidder(trader, 0), 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
         for (int batch = 0; batch < bids / BIDS_IN_A_BATCH; batch++) {
             up.get(1 + batch % 3)
                     .submit(
                             auction,
-                            sealer.bids(Collections.nCopies(BIDS_IN_A_BATCH, draft), random),
+                            sealer.seal(Stream.generate(draft).limit(BIDS_IN_A_BATCH).toList(), random),
                             new Sender(1, true),
                             _ -> {});
             agenda.runFor(Duration.ofMillis(30));

@@ -1,5 +1,8 @@
 package gavel.cli.validator;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -302,11 +305,10 @@ class AdministratorTest {
         client.exchange(EXCHANGE).list(listing, List.of(Money.ZERO)).join();
         int shard = cluster.shardOf("anna");
         Bidding bidding = client.bidding(auction, listing.closeNs(), shard);
-        List<Sealer.Draft> drafts = IntStream.rangeClosed(1, BIDS)
-                .mapToObj(cents -> new Sealer.Draft(
-                        new Sealer.Bidder(ANNA, shard), 0, new Money(cents), new Money(200), Optional.empty()))
+        List<Sealer.Value> drafts = IntStream.rangeClosed(1, BIDS)
+                .mapToObj(cents -> Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, shard), 0, Revision.EARLIEST, new Money(cents), new Money(200), RANDOM))
                 .toList();
-        Futures.all(bidding.send(bidding.sealer().bids(drafts, RANDOM))).join();
+        Futures.all(bidding.send(bidding.sealer().seal(drafts, RANDOM))).join();
         client.reader().end(auction).join();
         return auction;
     }

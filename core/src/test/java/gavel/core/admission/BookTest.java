@@ -39,8 +39,12 @@ class BookTest {
     private final Book book = emptyBook(1);
 
     static Book emptyBook(long salt) {
-        return new Book(
-                new SlotIndex(salt, PagedRows.Overflow.NONE), true, Edition.NEWEST, salt, PagedRows.Overflow.NONE);
+        // It takes every form of entry.
+        return emptyBook(Edition.V5, salt);
+    }
+
+    static Book emptyBook(Edition rules, long salt) {
+        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), true, rules, salt, PagedRows.Overflow.NONE);
     }
 
     @Test
@@ -243,7 +247,7 @@ class BookTest {
 
     @Test
     void theLargestDepositsDoNotOverflow() {
-        Entries largest = bid(Money.MAX.cents());
+        Entries largest = Batches.plainBids(1, Money.MAX.cents());
         for (int i = 1; i <= 3_000; i++) {
             book.count(new Digest(i, 0, 0, 0), largest, 0);
         }
@@ -252,7 +256,7 @@ class BookTest {
 
     /** Of two keys on a few lines, with many equal revisions. */
     private List<Entries> rivals() {
-        Entries plain = bid(50);
+        Entries plain = Batches.plainBids(1, 50);
         List<Line> lines = List.of(Line.FIRST, Line.numbered(2), Line.startOf(slot(plain)));
         List<Entries> entries = new ArrayList<>(List.of(plain));
         while (entries.size() < 60) {

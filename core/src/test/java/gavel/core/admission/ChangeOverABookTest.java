@@ -1,5 +1,7 @@
 package gavel.core.admission;
 
+import gavel.core.bidding.Batches;
+import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.slot;
@@ -17,9 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** Where no entry has a mark, a book's row is only a new price for its line, so a conditional change of that line counts. */
 class ChangeOverABookTest {
-    private static final long BID = Revision.LEAST + 100;
-    private static final long BOOK = Revision.LEAST + 200;
-    private static final long CHANGE = Revision.LEAST + 300;
+    private static final long BID = Revision.FIRST_DATE + 100;
+    private static final long BOOK = Revision.FIRST_DATE + 200;
+    private static final long CHANGE = Revision.FIRST_DATE + 300;
 
     private final Random random = new Random(1);
 
@@ -36,7 +38,7 @@ class ChangeOverABookTest {
     private long heldCentsIfTheChangeSaw(long seen) {
         Sealer.SealedSet set = SEALER.sealBook(List.of(bid(BOOK, 500)), false, random);
         Entries first = SEALER.seal(List.of(bid(BID, 1_000)), random);
-        Entries change = SEALER.seal(List.of(bid(CHANGE, 2_000).with(new Scope.Conditional(seen, false))), random);
+        Entries change = Batches.EARLIER.conditional(bid(CHANGE, 2_000), new Scope.Conditional(seen, false), random);
         Book book = BookTest.emptyBook(1);
         List.of(first, set.members(), set.commit(), change).forEach(entry -> book.count(slot(entry), entry, 0));
         return book.heldCents(ACCOUNT.key().verifyingKey());

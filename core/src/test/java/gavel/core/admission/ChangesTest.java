@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
@@ -212,9 +213,13 @@ class ChangesTest {
     }
 
     static Bench small() {
+        return small(Edition.V6);
+    }
+
+    static Bench small(Edition rules) {
         ManualHost host = new ManualHost();
         host.heapBytes = 8 << 20;
-        return new Bench(host, 1);
+        return Bench.under(rules, host);
     }
 
     static void useUpTheRoom(Bench bench) {

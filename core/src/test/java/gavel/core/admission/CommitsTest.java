@@ -1,6 +1,8 @@
 package gavel.core.admission;
 
+import gavel.core.bidding.Batches;
 import static gavel.core.bidding.Batches.ACCOUNT;
+import static gavel.core.bidding.Batches.EARLIER;
 import static gavel.core.bidding.Batches.FUNDS;
 import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.all;
@@ -29,12 +31,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A set takes funds and allowance from its commit on, and is judged beside all that it leaves standing. */
 class CommitsTest {
     private final Random random = new Random(1);
-    private final Bench bench = new Bench();
+    private Bench bench = new Bench();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBookNeedsFundsBesideABidThatItDoesNotEnd(boolean isPlain) {
-        send(isPlain ? bid(FUNDS) : bidOn(9, 5, FUNDS));
+        bench = isPlain ? Bench.underV5() : bench;
+        assertThat(send(isPlain ? Batches.plainBids(1, FUNDS) : bidOn(9, 5, FUNDS))).containsExactly("receipt");
 
         assertThat(set(book(2, 1, 1))).isEqualTo("insufficient_funds");
     }
@@ -161,35 +164,32 @@ class CommitsTest {
     @ParameterizedTest
     @CsvSource({"true, too_many_bids", "false, receipt"})
     void norIsOneOverAConditionalChangeThatHasLapsed(boolean hasLapsed, String answer) {
+        bench = Bench.underV5();
         allow(2);
         Sealer.Value first = values(1, 1, 1, 5).getFirst();
         send(SEALER.seal(List.of(first), random));
         send(hasLapsed ? withdrawal(1, 2) : withdrawal(9, 2));
-        Scope seen = new Scope.Conditional(first.revision().value(), false);
-        assertThat(send(SEALER.seal(List.of(values(3, 1, 1, 5).getFirst().with(seen)), random)))
+        Scope.Conditional seen = new Scope.Conditional(first.revision().value(), false);
+        assertThat(send(EARLIER.conditional(values(3, 1, 1, 5).getFirst(), seen, random)))
                 .containsExactly("receipt");
 
         assertThat(send(bidOn(1, 4, 5))).containsExactly(answer);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a line with mixed conditional changes holds enough for either outcome",
-            withExceptions = AssertionError.class)
-    void norIfItHasLapsedForAConditionalWithdrawal() {
+    void conditionalChangesOpenNoWayPastTheAllowance() {
         allow(2);
         Sealer.Value first = values(1, 1, 1, 5).getFirst();
-        Scope seen = new Scope.Conditional(first.revision().value(), false);
+        Scope.Conditional seen = new Scope.Conditional(first.revision().value(), false);
         Revision next = new Revision(first.revision().value() + 1);
-        for (Sealer.Value value : List.of(
-                first,
-                Sealer.Value.withdrawal(ACCOUNT, 0, first.line(), next, Entries.NO_MARK)
-                        .with(seen),
-                values(3, 1, 1, 5).getFirst().with(seen))) {
-            send(SEALER.seal(List.of(value), random));
+        Sealer.Value withdrawal = Sealer.Value.withdrawal(ACCOUNT, 0, first.line(), next, Entries.NO_MARK);
+        send(SEALER.seal(List.of(first), random));
+        for (Sealer.Value change : List.of(withdrawal, values(3, 1, 1, 5).getFirst())) {
+            assertThat(send(EARLIER.conditional(change, seen, random))).containsExactly("outdated_entry");
         }
 
-        assertThat(send(bidOn(1, 4, 5))).containsExactly("too_many_bids");
+        assertThat(send(bidOn(2, 4, 5))).containsExactly("receipt");
+        assertThat(send(bidOn(3, 4, 5))).containsExactly("too_many_bids");
     }
 
     @Test

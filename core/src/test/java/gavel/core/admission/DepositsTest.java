@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.bidding.Batches;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.FUNDS;
@@ -25,7 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DepositsTest {
-    private final Bench bench = new Bench();
+    private Bench bench = new Bench();
 
     @Test
     void depositsInOtherLanesCountAndAReplacementFreesItsOwn() {
@@ -37,7 +38,8 @@ class DepositsTest {
 
     @Test
     void aPlainBidIsOnTheLineThatItsSlotBeginsWith() {
-        Entries bid = bid(FUNDS);
+        bench = Bench.underV5();
+        Entries bid = Batches.plainBids(1, FUNDS);
         bench.submit(bid);
         makeFirmHere(bidOn(ACCOUNT, Line.startOf(slot(bid)), 0, 600));
         assertThat(bench.heldCents(0)).isEqualTo(600);

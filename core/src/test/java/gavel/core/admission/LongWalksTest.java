@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.core.bidding.Batches;
 import static gavel.core.admission.PendingWalks.TURN;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.PENNILESS;
@@ -106,7 +107,7 @@ class LongWalksTest {
                 set.members(),
                 set.commit(),
                 SEALER.seal(values(ACCOUNT, 40, 30, 5), RANDOM),
-                bid(1_000));
+                Batches.plainBids(1, 1_000));
         List<Entries> order = new ArrayList<>(
                 IntStream.range(0, all.count()).mapToObj(all::only).toList());
         for (int round = 0; round < 100; round++) {
@@ -123,7 +124,7 @@ class LongWalksTest {
 
     @Test
     void aSweepSparesAPlainBidThatIsInDoubt() {
-        Entries plain = bid(7);
+        Entries plain = Batches.plainBids(1, 7);
         book.hold(slot(plain), plain, 0);
         count(all(sweep(ACCOUNT, 1), plain));
         assertThat(book.heldCents(KEY)).isEqualTo(7);
@@ -162,6 +163,6 @@ class LongWalksTest {
     }
 
     private static Revision at(int ms) {
-        return new Revision(Revision.LEAST + ms);
+        return new Revision(Revision.FIRST_DATE + ms);
     }
 }

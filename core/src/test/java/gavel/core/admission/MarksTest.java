@@ -1,5 +1,7 @@
 package gavel.core.admission;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.slot;
@@ -31,7 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The funds that a {@link Book} holds for bids with marks. */
+/** The funds that a {@link Book} holds for bids with marks, in an auction of {@link Edition#V5}. */
 class MarksTest {
     private static final VerifyingKey KEY = ACCOUNT.key().verifyingKey();
 
@@ -61,12 +63,12 @@ class MarksTest {
     @Test
     void itIsHeldAgainIfALateEntryShowsThatItTookOverNone() {
         holdsWhatStands(
-                List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), seal(byMark(2, 4, 7)), seal(withdrawal(1, 2, 0))));
+                List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), byMark(2, 4, 7), seal(withdrawal(1, 2, 0))));
     }
 
     @Test
     void orThatItsMarkHadBeenEndedFromAnotherLine() {
-        holdsWhatStands(List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), seal(byMark(2, 4, 7)), seal(byMark(2, 2, 7))));
+        holdsWhatStands(List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), byMark(2, 4, 7), byMark(2, 2, 7)));
     }
 
     @Test
@@ -86,12 +88,10 @@ class MarksTest {
     void itHoldsEnoughWhicheverDoubtsAndConditionsCount() {
         List<Entries> pool = pool(false);
         IntStream.range(0, 40)
-                .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2)
-                        .with(new Scope.Conditional(Revision.LEAST + i % 7 / 2, i % 5 == 0)))));
+                .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2), new Scope.Conditional(Revision.FIRST_DATE + i % 7 / 2, i % 5 == 0))));
         IntStream.range(0, 30)
                 .forEach(i ->
-                        pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0))
-                                .with(new Scope.Conditional(Revision.LEAST + 2 + i % 4 / 2 * 2L, false)))));
+                        pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0)), new Scope.Conditional(Revision.FIRST_DATE + 2 + i % 4 / 2 * 2L, false))));
         for (int round = 0; round < 2_000; round++) {
             Collections.shuffle(pool, random);
             Book fresh = BookTest.emptyBook(round);
@@ -124,16 +124,16 @@ class MarksTest {
     void aConditionalChangeHoldsItsDepositOnlyIfItStandsInWhateverOrderItComes() {
         for (long mark : List.of(0L, 7L)) {
             Entries seen = seal(bid(1, 2, mark));
-            Scope condition = new Scope.Conditional(seen.revision(0), false);
-            Entries change = seal(bid(1, 6, mark).with(condition));
-            for (Sealer.Value between : List.of(
-                    bid(2, 4, 9),
-                    bid(1, 4, 9),
-                    bid(2, 4, 7),
-                    withdrawal(1, 4, 0),
-                    withdrawal(2, 3, 0).with(Scope.SWEEP),
+            Scope.Conditional condition = new Scope.Conditional(seen.revision(0), false);
+            Entries change = seal(bid(1, 6, mark), condition);
+            for (Entries between : List.of(
+                    seal(bid(2, 4, 9)),
+                    seal(bid(1, 4, 9)),
+                    seal(bid(2, 4, 7)),
+                    seal(withdrawal(1, 4, 0)),
+                    seal(withdrawal(2, 3, 0).with(Scope.SWEEP)),
                     byMark(2, 4, 7))) {
-                List<Entries> all = new ArrayList<>(List.of(seen, change, seal(between)));
+                List<Entries> all = new ArrayList<>(List.of(seen, change, between));
                 for (int round = 0; round < 30; round++) {
                     Collections.shuffle(all, random);
                     holdsWhatStands(all);
@@ -146,29 +146,29 @@ class MarksTest {
     void aConditionalWithdrawalThatStandsFreesItsBid() {
         Entries seen = seal(bid(1, 2, 0));
 
-        holdsWhatStands(List.of(seen, seal(withdrawal(1, 4, 0).with(new Scope.Conditional(seen.revision(0), false)))));
+        holdsWhatStands(List.of(seen, seal(withdrawal(1, 4, 0), new Scope.Conditional(seen.revision(0), false))));
     }
 
     @Test
     void soDoesOneThatFollowsAnotherChange() {
         Entries seen = seal(bid(1, 2, 0));
-        Scope condition = new Scope.Conditional(seen.revision(0), false);
+        Scope.Conditional condition = new Scope.Conditional(seen.revision(0), false);
 
         holdsWhatStands(List.of(
                 seen,
-                seal(bid(1, 3, 0).with(condition)),
-                seal(withdrawal(1, 4, 0).with(condition))));
+                seal(bid(1, 3, 0), condition),
+                seal(withdrawal(1, 4, 0), condition)));
     }
 
     @Test
     void ofSeveralPricesFromOneOutageOnlyTheLastHolds() {
         Entries seen = seal(bid(1, 2, 7, 500));
-        Scope condition = new Scope.Conditional(seen.revision(0), false);
+        Scope.Conditional condition = new Scope.Conditional(seen.revision(0), false);
         List<Entries> all = new ArrayList<>(List.of(
                 seen,
-                seal(bid(1, 3, 7, 900).with(condition)),
-                seal(bid(1, 4, 7, 300).with(condition)),
-                seal(bid(1, 5, 7, 100).with(condition))));
+                seal(bid(1, 3, 7, 900), condition),
+                seal(bid(1, 4, 7, 300), condition),
+                seal(bid(1, 5, 7, 100), condition)));
         for (int round = 0; round < 50; round++) {
             Collections.shuffle(all, random);
             holdsWhatStands(all);
@@ -176,23 +176,11 @@ class MarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the book keeps no line's history", withExceptions = AssertionError.class)
-    void norDoesABidThatWasWithdrawnAndPlacedAgainInOne() {
-        Entries seen = seal(bid(1, 2, 7, 500));
-
-        holdsWhatStands(List.of(
-                seen,
-                seal(bid(1, 3, 7, 900).with(new Scope.Conditional(seen.revision(0), false))),
-                seal(byMark(1, 4, 7)),
-                seal(bid(1, 5, 7, 100).with(new Scope.Conditional(seen.revision(0), true)))));
-    }
-
-    @Test
     void aWithdrawalByMarkHasTheRoomOfAWithdrawalOnlyWhileItsBidStands() {
         count(seal(bid(1, 1, 8)));
-        count(seal(bid(2, 2, 7).with(new Scope.Conditional(0, false))));
-        Entries first = seal(byMark(1, 3, 7));
-        Entries second = seal(byMark(1, 4, 7));
+        count(seal(bid(2, 2, 7), new Scope.Conditional(0, false)));
+        Entries first = byMark(1, 3, 7);
+        Entries second = byMark(1, 4, 7);
         assertThat(book.effect(slot(first), first, 0).kind()).isEqualTo(Book.Kind.WITHDRAWAL);
         count(first);
         assertThat(book.effect(slot(second), second, 0).kind()).isEqualTo(Book.Kind.GUARD);
@@ -219,12 +207,13 @@ class MarksTest {
         assertThat(book.heldCents(KEY)).isEqualTo(bid(2, 2, 7).deposit().cents());
     }
 
-    @Test
-    void underTheEarlierRulesAMarkFreesNothing() {
-        Book old = new Book(new SlotIndex(1, PagedRows.Overflow.NONE), true, Edition.V4, 1, PagedRows.Overflow.NONE);
+    @ParameterizedTest
+    @EnumSource(names = {"V4", "V6"})
+    void underOtherRulesAMarkFreesNothing(Edition rules) {
+        Book other = BookTest.emptyBook(rules, 1);
         List<Entries> both = List.of(seal(bid(1, 1, 7)), seal(bid(2, 2, 7)));
-        both.forEach(entry -> old.count(slot(entry), entry, 0));
-        assertThat(old.heldCents(KEY))
+        both.forEach(entry -> other.count(slot(entry), entry, 0));
+        assertThat(other.heldCents(KEY))
                 .isEqualTo(
                         both.stream().mapToLong(entry -> entry.depositCents(0)).sum());
     }
@@ -247,14 +236,14 @@ class MarksTest {
             int line = random.nextInt(1, 4);
             int ms = 2 * random.nextInt(1, 6);
             long mark = random.nextInt(withBareBids ? 0 : 1, 3);
-            pool.add(seal(
+            pool.add(
                     switch (random.nextInt(8)) {
-                        case 0 -> withdrawal(line, ms, random.nextInt(3));
-                        case 1 -> withdrawal(line, ms, 0).with(Scope.SWEEP);
+                        case 0 -> seal(withdrawal(line, ms, random.nextInt(3)));
+                        case 1 -> seal(withdrawal(line, ms, 0).with(Scope.SWEEP));
                         // The book keeps holding for a bid of the very same millisecond.
                         case 2, 3 -> byMark(line, ms - 1, random.nextInt(1, 3));
-                        default -> bid(line, ms, mark);
-                    }));
+                        default -> seal(bid(line, ms, mark));
+                    });
         }
         return pool;
     }
@@ -268,19 +257,22 @@ class MarksTest {
                 ACCOUNT,
                 0,
                 Line.numbered(line),
-                new Revision(Revision.LEAST + ms),
+                new Revision(Revision.FIRST_DATE + ms),
                 mark,
                 Money.ZERO,
                 new Money(depositCents));
     }
 
     private static Sealer.Value withdrawal(int line, int ms, long mark) {
-        return Sealer.Value.withdrawal(ACCOUNT, 0, Line.numbered(line), new Revision(Revision.LEAST + ms), mark);
+        return Sealer.Value.withdrawal(ACCOUNT, 0, Line.numbered(line), new Revision(Revision.FIRST_DATE + ms), mark);
     }
 
-    private static Sealer.Value byMark(int line, int ms, long mark) {
-        Sealer.Value withdrawal = withdrawal(line, ms, mark);
-        return withdrawal.with(Scope.byMark(withdrawal.revision()));
+    private Entries byMark(int line, int ms, long mark) {
+        return Batches.EARLIER.byMark(withdrawal(line, ms, mark), random);
+    }
+
+    private Entries seal(Sealer.Value value, Scope.Conditional condition) {
+        return Batches.EARLIER.conditional(value, condition, random);
     }
 
     private Entries seal(Sealer.Value value) {

@@ -1,5 +1,6 @@
 package gavel.core.admission;
 
+import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,8 +19,8 @@ import org.junit.jupiter.api.Test;
 class PlainBidsWayOutTest {
     @Test
     void withNoRoomLeftAValidatorTakesItsPartOfAnEmptyBookThatEndsPlainBids() {
-        Bench bench = ChangesTest.small();
-        Entries bids = Batches.bids(ACCOUNT, 300);
+        Bench bench = ChangesTest.small(Edition.V5);
+        Entries bids = Batches.plainBids(300, 0);
         assertThat(ChangesTest.send(bench, bids)).containsOnly("receipt");
         ChangesTest.useUpTheRoom(bench);
 

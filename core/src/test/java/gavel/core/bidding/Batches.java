@@ -1,5 +1,8 @@
 package gavel.core.bidding;
 
+import gavel.protocol.legacy.EarlierSealer;
+import gavel.protocol.Edition;
+import java.util.function.Supplier;
 import gavel.core.TestCluster;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -35,12 +38,15 @@ import java.util.stream.Stream;
 
 /** Entries, batches and votes of the {@link Bench}'s auction, as its bidders and peers would make them. Times are in ms. */
 public final class Batches {
-    public static final TestCluster ALL = TestCluster.of(4, 3, 1);
+    /** It starts with earlier rules, so that one auction can be listed under either. */
+    public static final TestCluster ALL = TestCluster.of(4, 3, 1, Edition.V5);
+
     public static final Cluster CLUSTER = ALL.cluster();
     public static final long CLOSE_MS = 10_000;
     static final Listing LISTING = new Listing("day", ns(CLOSE_MS), List.of(Listing.Lot.named("north")));
     public static final Digest AUCTION = LISTING.id(CLUSTER);
     public static final Sealer SEALER = new Sealer(CLUSTER, AUCTION);
+    public static final EarlierSealer EARLIER = new EarlierSealer(SEALER);
     public static final Sealer.Bidder ACCOUNT = new Sealer.Bidder(SigningKey.generate(new Random(7)), 0);
     public static final Sealer.Bidder PENNILESS = new Sealer.Bidder(SigningKey.generate(new Random(9)), 0);
     public static final Sealer.Bidder NEW_KEY = new Sealer.Bidder(SigningKey.generate(new Random(11)), 0);
@@ -54,14 +60,14 @@ public final class Batches {
         return Duration.ofMillis(ms).toNanos();
     }
 
-    /** A plain bid, which is alone on its line. */
+    /** A bid that is alone on its line. */
     public static Entries bid(long depositCents) {
         return bid(ACCOUNT, 0, depositCents);
     }
 
     public static Entries bid(Sealer.Bidder bidder, int lot, long depositCents) {
-        return SEALER.bids(
-                List.of(new Sealer.Draft(bidder, lot, new Money(1), new Money(depositCents), Optional.empty())),
+        return SEALER.seal(
+                List.of(Sealer.Value.onNewLine(bidder, lot, Revision.EARLIEST, new Money(1), new Money(depositCents), RANDOM)),
                 RANDOM);
     }
 
@@ -75,7 +81,7 @@ public final class Batches {
                 bidder,
                 0,
                 line,
-                new Revision(Revision.LEAST + revision),
+                new Revision(Revision.FIRST_DATE + revision),
                 Entries.NO_MARK,
                 new Money(1),
                 new Money(depositCents));
@@ -88,7 +94,7 @@ public final class Batches {
 
     public static Entries withdrawal(Sealer.Bidder bidder, Line line, int revision) {
         Sealer.Value value =
-                Sealer.Value.withdrawal(bidder, 0, line, new Revision(Revision.LEAST + revision), Entries.NO_MARK);
+                Sealer.Value.withdrawal(bidder, 0, line, new Revision(Revision.FIRST_DATE + revision), Entries.NO_MARK);
         return SEALER.seal(List.of(value), RANDOM);
     }
 
@@ -130,8 +136,14 @@ public final class Batches {
 
     /** So many different bids with no deposit. */
     public static Entries bids(Sealer.Bidder bidder, int count) {
-        Sealer.Draft draft = new Sealer.Draft(bidder, 0, Money.ZERO, Money.ZERO, Optional.empty());
-        return SEALER.bids(Collections.nCopies(count, draft), RANDOM);
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, RANDOM);
+        return SEALER.seal(Stream.generate(draft).limit(count).toList(), RANDOM);
+    }
+
+    /** So many bids with no line and no date. */
+    public static Entries plainBids(int count, long depositCents) {
+        Sealer.Value bid = Sealer.Value.bid(ACCOUNT, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, new Money(1), new Money(depositCents));
+        return EARLIER.plain(Collections.nCopies(count, bid), RANDOM);
     }
 
     /** A twin in the same slot, with a broken signature. */

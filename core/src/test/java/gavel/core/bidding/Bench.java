@@ -1,5 +1,7 @@
 package gavel.core.bidding;
 
+import gavel.protocol.ledger.Command;
+import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.ALL;
 import static gavel.core.bidding.Batches.AUCTION;
@@ -109,13 +111,25 @@ public final class Bench {
     }
 
     public Bench(ManualHost host, int boot) {
-        this(host, boot, Map.of(), List.of(LISTED));
+        this(host, boot, Edition.V6, Map.of(), List.of(LISTED));
     }
 
-    private Bench(ManualHost host, int boot, Map<Integer, LaneMemory> memories, List<Instruction> orders) {
+    /** With an auction that was listed before the cluster adopted later rules. */
+    public static Bench underV5() {
+        return under(Edition.V5, new ManualHost());
+    }
+
+    public static Bench under(Edition rules, ManualHost host) {
+        return new Bench(host, 1, rules, Map.of(), List.of(LISTED));
+    }
+
+    private Bench(ManualHost host, int boot, Edition rules, Map<Integer, LaneMemory> memories, List<Instruction> orders) {
         this.host = host;
         self = ALL.self(1, host);
         self.learnBoot(1, boot);
+        if (rules != ledger.rules()) {
+            ledger.apply(List.of(new Command.AdoptRules(rules, ALL.certify(Command.AdoptRules.statement(rules), 1))));
+        }
         for (Instruction instruction : List.of(
                 new Instruction.Enrol(List.of(
                         new Instruction.Enrolment("a", ACCOUNT.key().verifyingKey(), Optional.empty()),
@@ -145,13 +159,13 @@ public final class Bench {
 
     /** The same, once it has recovered with these memories of its peers. */
     public Bench restarted(Map<Integer, LaneMemory> memories) {
-        return new Bench(host.afterCrash(), self.boots().of(1) + 1, memories, orders);
+        return new Bench(host.afterCrash(), self.boots().of(1) + 1, auction.rules(), memories, orders);
     }
 
     /** The same, as if a release before 4.0.0 had listed the auction and run until now. */
     Bench upgraded(Map<Integer, LaneMemory> memories) {
         return new Bench(
-                host.afterCrash(), self.boots().of(1) + 1, memories, List.of(new Instruction.ListAuctionV1(LISTED)));
+                host.afterCrash(), self.boots().of(1) + 1, auction.rules(), memories, List.of(new Instruction.ListAuctionV1(LISTED)));
     }
 
     /** The exchange's order reaches this validator's ledger. */

@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -179,15 +180,15 @@ final class Day {
 
     private Entries withdrawal() {
         Sealer.Value value =
-                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
+                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK);
         return new Sealer(cluster, id).seal(List.of(value), random);
     }
 
     private Entries bids(Digest auction, long... cents) {
         var drafts = LongStream.of(cents)
-                .mapToObj(amount -> new Sealer.Draft(bidder, 0, new Money(amount), Money.MAX, Optional.empty()))
+                .mapToObj(amount -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(amount), Money.MAX, random))
                 .toList();
-        return new Sealer(cluster, auction).bids(drafts, random);
+        return new Sealer(cluster, auction).seal(drafts, random);
     }
 
     /** In batches of seven, which end where no chunk does. */

@@ -1,5 +1,8 @@
 package gavel.core.opening;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,13 +105,12 @@ class LateBarTest {
 
     /** The first bid of each batch is the small account's. */
     private List<StampedBatch> lane() {
-        List<Sealer.Draft> drafts = IntStream.range(0, BATCH)
-                .mapToObj(i -> new Sealer.Draft(
-                        i == 0 ? small : day.bidder, 0, new Money(100 + i), Money.MAX, Optional.empty()))
-                .toList();
         List<StampedBatch> batches = new ArrayList<>();
         for (int i = 0; i < BATCHES; i++) {
-            Entries bids = new Sealer(day.cluster, day.id).bids(drafts, random);
+            List<Sealer.Value> values = IntStream.range(0, BATCH)
+                .mapToObj(at -> Sealer.Value.onNewLine(at == 0 ? small : day.bidder, 0, Revision.EARLIEST, new Money(100 + at), Money.MAX, random))
+                .toList();
+            Entries bids = new Sealer(day.cluster, day.id).seal(values, random);
             var header = new BatchHeader(
                     day.id, 0, LANE, i + 1, i * BATCH, BATCH, Digest.ZERO, Digest.ZERO, BatchHeader.NO_AIM, List.of());
             batches.add(new StampedBatch(header, 1, bids));

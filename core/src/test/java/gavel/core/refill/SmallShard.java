@@ -1,5 +1,7 @@
 package gavel.core.refill;
 
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
@@ -122,9 +124,9 @@ final class SmallShard {
     }
 
     Entries bids(SigningKey key, long depositCents) {
-        var draft =
-                new Sealer.Draft(new Sealer.Bidder(key, 0), 0, new Money(1), new Money(depositCents), Optional.empty());
-        return sealer.bids(Collections.nCopies(BIDS_PER_BATCH, draft), random);
+        Supplier<Sealer.Value> draft = () ->
+                Sealer.Value.onNewLine(new Sealer.Bidder(key, 0), 0, Revision.EARLIEST, new Money(1), new Money(depositCents), random);
+        return sealer.seal(Stream.generate(draft).limit(BIDS_PER_BATCH).toList(), random);
     }
 
     Validator validator(int number) {

@@ -1,5 +1,8 @@
 package gavel.core.tally;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
@@ -256,16 +259,11 @@ final class Tallies {
 
     /** Forty bids for each account: most on lot 0, so that it has several pages, and most lots with none. */
     private void fill(Sealer sealer, int shard, List<Sealer.Bidder> bidders) {
-        List<Sealer.Draft> drafts = bidders.stream()
+        List<Sealer.Value> drafts = bidders.stream()
                 .flatMap(bidder -> IntStream.range(0, 40)
-                        .mapToObj(i -> new Sealer.Draft(
-                                bidder,
-                                i < 35 ? 0 : random.nextInt(LOTS),
-                                new Money(random.nextInt(divisible ? 9 : 1_000_000)),
-                                new Money(1_000_000),
-                                Optional.empty())))
+                        .mapToObj(i -> Sealer.Value.onNewLine(bidder, i < 35 ? 0 : random.nextInt(LOTS), Revision.EARLIEST, new Money(random.nextInt(divisible ? 9 : 1_000_000)), new Money(1_000_000), random)))
                 .toList();
-        Entries entries = sealer.bids(drafts, random);
+        Entries entries = sealer.seal(drafts, random);
         BatchHeader header = new BatchHeader(
                 auction.id(),
                 shard,
@@ -283,7 +281,7 @@ final class Tallies {
                     batches.getLast().slot(i),
                     shard,
                     drafts.get(i).lot(),
-                    drafts.get(i).amount().cents()));
+                    drafts.get(i).amount().orElseThrow().cents()));
         }
     }
 }

@@ -175,7 +175,7 @@ final class MarketDay implements AutoCloseable {
                         bidder,
                         bid.lot,
                         Line.numbered(line),
-                        new Revision(Revision.LEAST),
+                        Revision.EARLIEST,
                         Entries.NO_MARK,
                         new Money(bid.priceCents),
                         new Money(bid.depositCents))

@@ -258,6 +258,6 @@ public final class TwoDays {
     }
 
     private static Revision revision(int ms) {
-        return new Revision(Revision.LEAST + ms);
+        return new Revision(Revision.FIRST_DATE + ms);
     }
 }

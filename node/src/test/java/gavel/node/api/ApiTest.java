@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -124,12 +126,12 @@ class ApiTest {
                 .isEqualTo(new Outcome.Listed(auction));
 
         bidding = client.bidding(auction, listing.closeNs(), 0);
-        List<Sealer.Draft> drafts = new ArrayList<>();
+        List<Sealer.Value> drafts = new ArrayList<>();
         for (int cents = 1; cents <= BIDS; cents++) {
             drafts.add(draft(ANNA, cents));
         }
-        bids = bidding.sealer().bids(drafts, RANDOM);
-        unfunded = bidding.sealer().bids(List.of(draft(BORIS, 300)), RANDOM);
+        bids = bidding.sealer().seal(drafts, RANDOM);
+        unfunded = bidding.sealer().seal(List.of(draft(BORIS, 300)), RANDOM);
         receipts = Futures.all(bidding.send(bids)).join();
         refusal = bidding.send(unfunded).getFirst().join();
         whileBidding = reader.account("anna", ANNA).join().balance();
@@ -152,7 +154,7 @@ class ApiTest {
 
     @Test
     void aLateBidIsRefused() {
-        Entries late = bidding.sealer().bids(List.of(draft(ANNA, 400)), RANDOM);
+        Entries late = bidding.sealer().seal(List.of(draft(ANNA, 400)), RANDOM);
         assertThat(bidding.send(late).getFirst().join()).isEqualTo(new Fate.Refused(Reason.CLOSED));
     }
 
@@ -417,7 +419,7 @@ class ApiTest {
         return PlainHttp.address(cluster, 1, url);
     }
 
-    private static Sealer.Draft draft(SigningKey key, long cents) {
-        return new Sealer.Draft(new Sealer.Bidder(key, 0), 1, new Money(cents), new Money(500), Optional.empty());
+    private static Sealer.Value draft(SigningKey key, long cents) {
+        return Sealer.Value.onNewLine(new Sealer.Bidder(key, 0), 1, Revision.EARLIEST, new Money(cents), new Money(500), RANDOM);
     }
 }

@@ -417,7 +417,7 @@ class ConfidentialTest {
                                                 new Sealer.Bidder(key(account), shard),
                                                 bids[at].lot,
                                                 Line.numbered(at + 1),
-                                                new Revision(Revision.LEAST),
+                                                Revision.EARLIEST,
                                                 Entries.NO_MARK,
                                                 new Money(bids[at].cents),
                                                 new Money(1_000))

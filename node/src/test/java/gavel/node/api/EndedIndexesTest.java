@@ -68,7 +68,7 @@ class EndedIndexesTest {
 
     private Sealer.Value ofANewAccount() {
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        return Sealer.Value.withdrawal(bidder, 0, Line.FIRST, new Revision(Revision.LEAST), Entries.NO_MARK);
+        return Sealer.Value.withdrawal(bidder, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK);
     }
 
     private void put(LaneStore disk, Entries entries) {

@@ -1,5 +1,8 @@
 package gavel.node.api;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.clock.Times;
@@ -57,10 +60,10 @@ class NoticeTest extends OnFourNodes {
     /** Sends new bids until one gets a receipt, since the listing may not have reached this validator yet. */
     private static HttpResponse<byte[]> acknowledged(HttpClient http, UnaryOperator<HttpRequest.Builder> headers)
             throws Exception {
-        Sealer.Draft draft =
-                new Sealer.Draft(new Sealer.Bidder(ANNA, 0), 0, new Money(5), Money.ZERO, Optional.empty());
+        Sealer.Value draft =
+                Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
         while (true) {
-            Entries bid = new Sealer(cluster, auction).bids(List.of(draft), RANDOM);
+            Entries bid = new Sealer(cluster, auction).seal(List.of(draft), RANDOM);
             HttpRequest.Builder request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.entries(auction)))
                     .header("accept", Urls.WIRE_TYPE)
                     .POST(HttpRequest.BodyPublishers.ofByteArray(bid.bytes()));

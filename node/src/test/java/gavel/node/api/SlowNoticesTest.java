@@ -1,5 +1,8 @@
 package gavel.node.api;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import gavel.client.Exchange;
 import gavel.client.Network;
 import gavel.client.clock.Times;
@@ -49,14 +52,14 @@ class SlowNoticesTest {
                     "day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
             exchange.list(listing, List.of(new Money(100))).join();
             Sealer sealer = new Sealer(cluster, listing.id(cluster));
-            var draft = new Sealer.Draft(new Sealer.Bidder(ANNA, 0), 0, new Money(5), Money.ZERO, Optional.empty());
+            var draft = Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
             Links links = new Links(cluster, dialer, dialer.nextLoop(), 0, 1, () -> false, Times::nowNs);
             AtomicBoolean together = new AtomicBoolean();
 
             LocalRoster.await("three notices come in one read", () -> {
                 Call bid = Call.post(
                         Urls.entries(listing.id(cluster)),
-                        sealer.bids(List.of(draft), RANDOM).bytes());
+                        sealer.seal(List.of(draft), RANDOM).bytes());
                 AtomicInteger notices = new AtomicInteger();
                 Runnable onNotice = () -> {
                     if (notices.incrementAndGet() == 1) {

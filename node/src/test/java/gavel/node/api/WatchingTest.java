@@ -1,5 +1,8 @@
 package gavel.node.api;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -177,10 +180,10 @@ class WatchingTest {
         }
         Sealer sealer = new Sealer(cluster, auction);
         Sealer.Bidder bidder = new Sealer.Bidder(anna, 0);
-        Entries sound = sealer.bids(
-                Collections.nCopies(3, new Sealer.Draft(bidder, 0, Money.ZERO, Money.ZERO, Optional.empty())), random);
+        Entries sound = sealer.seal(
+                Stream.generate(() -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random)).limit(3).toList(), random);
         Entries onNoLot =
-                sealer.bids(List.of(new Sealer.Draft(bidder, 7, Money.ZERO, Money.ZERO, Optional.empty())), random);
+                sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 7, Revision.EARLIEST, Money.ZERO, Money.ZERO, random)), random);
         // A slow machine may turn some away, so the counts are compared with what the client was told.
         List<Answers.Answer> told = new ArrayList<>();
         await(

@@ -84,14 +84,19 @@ final class CurrentLayout implements Layout {
                 .put(commit.slots().bytes());
     }
 
-    /** Call it once the header has its kind. A conditional change is in no set, and uses the place of a tag. */
+    /** Call it once the header has its kind. */
     static void putScope(byte[] bytes, int at, Scope scope) {
-        if (scope instanceof Scope.Conditional(long seen, boolean isSuccessor)) {
-            bytes[at + KIND_AT] |= (byte) (isSuccessor ? CONDITIONAL | SUCCESSOR : CONDITIONAL);
-            ByteBuffer.wrap(bytes).putLong(at + TAG_AT, seen);
+        if (scope instanceof Scope.Conditional condition) {
+            putCondition(ByteBuffer.wrap(bytes).slice(at, U_AT), condition);
         } else if (scope.equals(Scope.SWEEP)) {
             bytes[at + KIND_AT] |= SWEEP;
         }
+    }
+
+    /** Likewise. A conditional change is in no set, and uses the place of a tag. */
+    static void putCondition(ByteBuffer header, Scope.Conditional condition) {
+        int flags = condition.isSuccessor() ? CONDITIONAL | SUCCESSOR : CONDITIONAL;
+        header.put(KIND_AT, (byte) (header.get(KIND_AT) | flags)).putLong(TAG_AT, condition.seen());
     }
 
     static Scope scope(byte[] bytes, int at) {

@@ -16,6 +16,9 @@ public record Revision(long value) {
 
     public static final long MOST = (1L << 40) - 1;
 
+    /** For an entry that is to override nothing. */
+    public static final Revision EARLIEST = new Revision(FIRST_DATE);
+
     private static final long EPOCH_MS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
     /** However wrong a time is, this leaves more revisions than an account has entries. */

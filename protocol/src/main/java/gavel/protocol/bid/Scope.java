@@ -1,5 +1,7 @@
 package gavel.protocol.bid;
 
+import java.nio.ByteBuffer;
+
 /** What an entry overrides. A sender cannot always read what came before, so it says what it means, and the tally does the rest. */
 public sealed interface Scope {
     Scope LINE = Fixed.LINE;
@@ -32,5 +34,10 @@ public sealed interface Scope {
      * @param isSuccessor whether it is about a new bid, given after a conditional withdrawal of that one. Then other conditional
      *     entries and its own mark do not count against it
      */
-    record Conditional(long seen, boolean isSuccessor) implements Scope {}
+    record Conditional(long seen, boolean isSuccessor) implements Scope {
+        /** Into the header of a change that is in no set. */
+        public void writeTo(ByteBuffer header) {
+            CurrentLayout.putCondition(header, this);
+        }
+    }
 }

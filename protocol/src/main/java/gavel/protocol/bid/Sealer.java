@@ -1,5 +1,6 @@
 package gavel.protocol.bid;
 
+import java.util.function.Consumer;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
@@ -88,6 +89,13 @@ public record Sealer(Cluster cluster, Digest auction) {
             return new Value(bidder, lot, line, revision, mark, Optional.of(amount), deposit);
         }
 
+        /** A bid on a random line, so that it replaces no other. To change it, keep its {@link #line}. */
+        public static Value onNewLine(
+                Bidder bidder, int lot, Revision revision, Money amount, Money deposit, RandomGenerator random) {
+            Line line = new Line(random.nextLong() | 1, random.nextLong());
+            return bid(bidder, lot, line, revision, Entries.NO_MARK, amount, deposit);
+        }
+
         public static Value withdrawal(Bidder bidder, int lot, Line line, Revision revision, long mark) {
             return new Value(bidder, lot, line, revision, mark, Optional.empty(), Money.ZERO);
         }
@@ -128,7 +136,13 @@ public record Sealer(Cluster cluster, Digest auction) {
      * validators a fraction of the work.
      */
     public List<Prepared> prepare(List<Value> values, boolean writeOnly, RandomGenerator random) {
-        byte[] bytes = saltedHeaders(values, random);
+        return prepareAltered(values, _ -> {}, writeOnly, random);
+    }
+
+    /** The same, once {@code alter} has changed each header. Validators may refuse what comes of that. */
+    public List<Prepared> prepareAltered(
+            List<Value> values, Consumer<ByteBuffer> alter, boolean writeOnly, RandomGenerator random) {
+        byte[] bytes = saltedHeaders(values, alter, random);
         Map<Integer, BidKey> keys = putCiphertexts(bytes, bidsAmong(values, bytes, writeOnly, random), random);
         return IntStream.range(0, values.size())
                 .mapToObj(i -> new Prepared(
@@ -167,7 +181,7 @@ public record Sealer(Cluster cluster, Digest auction) {
             throw new IllegalArgumentException("a set's members must have one key and one revision");
         }
         KeySecrets secrets = new KeySecrets(bidder.reader(), auction);
-        ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, random));
+        ByteBuffer out = ByteBuffer.wrap(saltedHeaders(values, _ -> {}, random));
         long tag = secrets.tag(out.array());
         for (int i = 0; i < values.size(); i++) {
             out.putInt(i * Entries.SIZE + Entries.INDEX_AT, i).putLong(i * Entries.SIZE + Entries.TAG_AT, tag);
@@ -318,13 +332,13 @@ public record Sealer(Cluster cluster, Digest auction) {
     }
 
     private Entries seal(List<Value> values, boolean writeOnly, RandomGenerator random) {
-        byte[] bytes = saltedHeaders(values, random);
+        byte[] bytes = saltedHeaders(values, _ -> {}, random);
         putCiphertexts(bytes, bidsAmong(values, bytes, writeOnly, random), random);
         return sign(bytes, values.stream().map(Value::bidder).toList());
     }
 
     /** Room for the values' entries, with all of each header. */
-    private byte[] saltedHeaders(List<Value> values, RandomGenerator random) {
+    private byte[] saltedHeaders(List<Value> values, Consumer<ByteBuffer> alter, RandomGenerator random) {
         ByteBuffer out = ByteBuffer.allocate(values.size() * Entries.SIZE);
         byte[] drawn = new byte[values.size() * Digest.SIZE];
         random.nextBytes(drawn);
@@ -341,6 +355,7 @@ public record Sealer(Cluster cluster, Digest auction) {
                     value.line(),
                     value.mark());
             CurrentLayout.putScope(out.array(), at, value.scope());
+            alter.accept(out.slice(at, Entries.U_AT));
             KeySecrets secrets = new KeySecrets(value.bidder().reader(), auction);
             byte[] fresh = Arrays.copyOfRange(drawn, i * Digest.SIZE, (i + 1) * Digest.SIZE);
             out.putLong(at + Entries.SALT_AT, secrets.salt(out.array(), at, value.content(), fresh));

@@ -1,5 +1,6 @@
 package gavel.protocol.bid;
 
+import gavel.protocol.legacy.EarlierSealer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -44,22 +45,12 @@ class SealerTest {
                                 bid(anna, 0)),
                         random),
                 sealer.sealWriteOnly(List.of(bid(anna, 70)), random),
-                sealer.bids(List.of(new Sealer.Draft(anna, 0, new Money(80), DEPOSIT, Optional.empty())), random)));
+                new EarlierSealer(sealer).plain(List.of(bid(anna, 80)), random)));
         assertThat(new Scrutiny(cluster.key(), MONDAY, 0).of(entries))
                 .allMatch(finding -> finding.flaw().isEmpty());
         assertThat(sealer.readBack(anna.key(), entries)).containsExactly(190, NONE, NONE, 0, NONE, NONE);
         assertThat(sealer.readBack(bert.key(), entries)).containsExactly(NONE, NONE, 50, NONE, NONE, NONE);
         assertThat(new Sealer(cluster, TUESDAY).readBack(anna.key(), entries)).containsOnly(NONE);
-    }
-
-    @Test
-    void aChangeToAPlainBidIsSealedOnThatBidsLineOnlyOnceItIsDated() {
-        Digest slot = new Digest(1, 2, 3, 4);
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> sealer.withdrawal(anna, 0, Change.first(slot)))
-                .withMessageContaining("without a date");
-        Entries dated = sealer.withdrawal(anna, 0, Change.first(slot).at(0));
-        assertThat(dated.line(0, dated.slot(MONDAY, 0, 0))).isEqualTo(Line.startOf(slot));
     }
 
     /** With one u, the shares of either would open the other, though it was refused or is for a later auction. */
@@ -70,10 +61,7 @@ class SealerTest {
                         .flatMap(cents -> Stream.of(
                                 day.sealWriteOnly(List.of(bid(anna, cents)), new Random(7)),
                                 day.sealBook(List.of(bid(anna, cents)), true, new Random(7))
-                                        .commit(),
-                                day.bids(
-                                        List.of(new Sealer.Draft(anna, 0, new Money(cents), DEPOSIT, Optional.empty())),
-                                        new Random(7)))))
+                                        .commit())))
                 .map(entry -> entry.ciphertext(0).u())
                 .toList();
         assertThat(all).doesNotHaveDuplicates();

@@ -31,7 +31,7 @@ class ConfidentialRowsTest {
             new MarketRules(Ties.EQUAL, Collateral.DEPOSIT, Disclosure.CONFIDENTIAL),
             List.of(Listing.Lot.named("hour").with(Product.megawatts(60, 60))),
             LongStream.generate(() -> 1L << 50).limit(40).toArray(),
-            MadeUpDay.Release.CURRENT);
+            MadeUpDay.Release.V6);
     private final Revealed revealed;
     private final ProvedLot lot;
     private final List<ProvedPage> pages;

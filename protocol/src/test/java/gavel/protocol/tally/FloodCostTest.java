@@ -67,9 +67,6 @@ class FloodCostTest {
 
     /** It has one thread, and only the room bounds it. */
     @Test
-    @ExpectedToFail(
-            value = "a key's marks on a lot are judged after the close, in one job",
-            withExceptions = AssertionError.class)
     void theJobThatJudgesTheCutDoesNotGrowWithOneAccountsMarks() throws ReflectiveOperationException {
         var _ = stepsToJudge(FEW);
 
@@ -88,13 +85,14 @@ class FloodCostTest {
     /** Runs inside the {@link StepCounter}. */
     static final class Day {
         private static final long[] FUNDS = {FEW / 10};
-        private static final MadeUpDay WHOLE = new MadeUpDay(1, 1, FUNDS);
+        private static final MadeUpDay WHOLE = new MadeUpDay(1, 1, FUNDS, MadeUpDay.Release.V5);
+ private static final MadeUpDay WITH_LABELS = new MadeUpDay(1, 1, FUNDS);
         private static final MadeUpDay DIVISIBLE = new MadeUpDay(
                 1,
                 new MarketRules(Ties.EQUAL, Collateral.LIMIT, Disclosure.CONFIDENTIAL),
                 List.of(Listing.Lot.named("hour").with(Product.megawatts(60, 60))),
                 FUNDS,
-                MadeUpDay.Release.CURRENT);
+                MadeUpDay.Release.V5);
 
         private Day() {}
 
@@ -107,11 +105,11 @@ class FloodCostTest {
         }
 
         static Register filed(String shape, int entries) {
-            return new Register(1, 7).add(flood(Shape.valueOf(shape), entries).batches(WHOLE.auction.id()));
+            return new Register(1, 7).add(flood(Shape.valueOf(shape), entries).batches(WITH_LABELS.auction.id()));
         }
 
         static Standings judged(String shape, int entries) {
-            return Standings.of(filed(shape, entries), WHOLE.auction, 0);
+            return Standings.of(filed(shape, entries), WITH_LABELS.auction, 0);
         }
 
         private static void run(MadeUpDay day, Flood flood, int mw) {

@@ -40,7 +40,7 @@ class FloodHeapTest {
         private Day() {}
 
         public static void main(String[] args) {
-            MadeUpDay day = new MadeUpDay(1, 1, new long[] {LINES});
+            MadeUpDay day = new MadeUpDay(1, 1, new long[] {LINES}, MadeUpDay.Release.V5);
             Register register = new Register(1, 7).add(flood().batches(day.auction.id()));
             fillTheHeap();
 

@@ -1,5 +1,6 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -104,7 +105,12 @@ final class MadeUpDay {
     enum Release {
         V2,
         V3,
-        CURRENT
+        V5,
+        V6;
+
+        boolean hasLines() {
+            return compareTo(V3) > 0;
+        }
     }
 
     /** An entry whose account is this much higher is under the key that {@link #revoke} gave the account. */
@@ -122,7 +128,7 @@ final class MadeUpDay {
 
     /** Accounts numbered from {@code funds.length} on are not enrolled. */
     MadeUpDay(int shards, int lots, long[] funds) {
-        this(shards, lots, funds, Release.CURRENT);
+        this(shards, lots, funds, Release.V6);
     }
 
     MadeUpDay(int shards, int lots, long[] funds, Release release) {
@@ -147,7 +153,7 @@ final class MadeUpDay {
                         new Digest(i, 0, 0, 0),
                         Collections.nCopies(shards, new Roster.Endpoint("localhost", 1, 2))))
                 .toList();
-        Roster roster = new Roster("test", 1, 2, shards, keys.getFirst().verifyingKey(), members);
+        Roster roster = new Roster("test", 1, 2, shards, keys.getFirst().verifyingKey(), members).under(release == Release.V6 ? Edition.V6 : Edition.V5);
         cluster = new Cluster(
                 roster,
                 Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());
@@ -167,7 +173,7 @@ final class MadeUpDay {
                         .mapToObj(account -> new Instruction.Transfer(name(account), new Money(funds[account])))
                         .toList()));
         Instruction.ListAuction terms = new Instruction.ListAuction(listing, Collections.nCopies(lots.size(), reserve));
-        order(release == Release.CURRENT ? terms : new Instruction.ListAuctionV1(terms));
+        order(release.hasLines() ? terms : new Instruction.ListAuctionV1(terms));
         auction = ledger.auction(listing.id(cluster)).orElseThrow();
     }
 
@@ -219,7 +225,7 @@ final class MadeUpDay {
                     List.of());
             tips.put(lane, header);
             stampNs += lanes == 1 ? 1 : random.nextInt(2);
-            batches.add(batch(header, stampNs, run, release != Release.CURRENT));
+            batches.add(batch(header, stampNs, run, !release.hasLines()));
             for (int i = 0; i < run.size(); i++) {
                 amounts.computeIfAbsent(lane, _ -> LongStream.builder())
                         .add(run.get(i).amount());

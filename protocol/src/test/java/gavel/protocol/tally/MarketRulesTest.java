@@ -124,7 +124,7 @@ class MarketRulesTest {
                 Listing.Lot.named("hour").with(Product.megawatts(10, 60)),
                 Listing.Lot.named("whole"),
                 Listing.Lot.named("year").with(Product.megawatts(Product.MAX_MW, Product.MAX_MINUTES)));
-        return new MadeUpDay(1, new MarketRules(Ties.EARLIEST, collateral), lots, funds, MadeUpDay.Release.CURRENT);
+        return new MadeUpDay(1, new MarketRules(Ties.EARLIEST, collateral), lots, funds, MadeUpDay.Release.V6);
     }
 
     private void bid(int account, int lot, int line, long cents, int mw, long depositCents) {

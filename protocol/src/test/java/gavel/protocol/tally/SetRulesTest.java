@@ -228,7 +228,7 @@ class SetRulesTest {
                 new MarketRules(Ties.EQUAL, Collateral.LIMIT),
                 List.of(Listing.Lot.named("13:00").with(product)),
                 new long[] {40, 1_000},
-                MadeUpDay.Release.CURRENT);
+                MadeUpDay.Release.V5);
         Listing listing = day.auction.listing();
         OpenedCut cut = open(List.of(
                 morning, second, first, single(1, 1, 0, 50), commit, single(1, 2, 0, 20), member(2, TAG, 0, 1, 60)));

@@ -84,7 +84,7 @@ public final class TallyTiming {
                         .map(lot -> divisible ? lot.with(Product.megawatts(800, 15)) : lot)
                         .toList(),
                 LongStream.generate(() -> fundsCents).limit(ACCOUNTS).toArray(),
-                MadeUpDay.Release.CURRENT);
+                MadeUpDay.Release.V6);
         List<Entry> entries = shape == Shape.BOOKS ? books(random) : entries(shape, random);
         if (divisible) {
             entries.forEach(entry -> day.megawatts.put(entry.slot(), 1 + random.nextInt(4)));

@@ -1,5 +1,8 @@
 package gavel.rehearsal.lies;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
@@ -107,9 +110,9 @@ final class Filling implements Deceit {
     private Entries junk(Digest auction) {
         Sealer.Bidder nobody =
                 new Sealer.Bidder(forger.identity(), forger.peer().shard());
-        Sealer.Draft draft = new Sealer.Draft(nobody, 0, Money.ZERO, Money.ZERO, Optional.empty());
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(nobody, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, forger.random());
         return new Sealer(forger.cluster(), auction)
-                .bids(Collections.nCopies(ENTRIES_IN_A_BATCH, draft), forger.random());
+                .seal(Stream.generate(draft).limit(ENTRIES_IN_A_BATCH).toList(), forger.random());
     }
 
     private void propose(Digest auction, Entries entries) {

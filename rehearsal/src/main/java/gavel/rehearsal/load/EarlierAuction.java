@@ -1,5 +1,8 @@
 package gavel.rehearsal.load;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.clock.Times;
@@ -43,8 +46,8 @@ public final class EarlierAuction {
         SecureRandom random = new SecureRandom();
         byShard.forEach((shard, bidder) -> {
             var bidding = client.bidding(auction, listing.closeNs(), shard);
-            var draft = new Sealer.Draft(bidder, 0, Money.ZERO, Money.ZERO, Optional.empty());
-            var _ = bidding.send(bidding.sealer().bids(Collections.nCopies(BIDS_IN_A_SHARD, draft), random));
+            Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
+            var _ = bidding.send(bidding.sealer().seal(Stream.generate(draft).limit(BIDS_IN_A_SHARD).toList(), random));
         });
         Futures.await(client.reader().result(auction));
     }

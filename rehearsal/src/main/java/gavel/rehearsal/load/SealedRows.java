@@ -45,9 +45,6 @@ final class SealedRows {
     private final boolean linking;
     private final Prepared[] prepared;
 
-    /** Half of the rows that are their line's last, and its only withdrawal. Those have one status whether they name the line or the mark. */
-    private final BitSet byMark = new BitSet();
-
     /** Only of the rows that get no link. */
     private final Entries[] entries;
 
@@ -79,17 +76,6 @@ final class SealedRows {
                 .boxed()
                 .collect(Collectors.groupingBy(i -> bids.get(i).setId()));
         revisions = revisions(closeNs);
-        boolean hasMarks = LotHistory.hasMarks(sealer.cluster().roster().rules());
-        for (List<BidRow> line :
-                bids.stream().collect(Collectors.groupingBy(BidRow::lineId)).values()) {
-            BidRow last = line.getLast();
-            if (hasMarks
-                    && !last.inSet()
-                    && last.row() % 2 == 0
-                    && line.stream().filter(BidRow::withdraws).toList().equals(List.of(last))) {
-                byMark.set(last.row());
-            }
-        }
         ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(),
                 Thread.ofPlatform().name("sealer").daemon().factory());
@@ -249,19 +235,14 @@ final class SealedRows {
         return new Entries(bytes);
     }
 
-    /** A bid's rows have one mark. A withdrawal by that mark is for a line that has no bid. */
+    /** A bid's rows have one mark. */
     private Value value(BidRow bid, Revision revision) {
-        long mark = bid.lineId().number();
-        if (byMark.get(bid.row())) {
-            return Value.withdrawal(bidder(bid), bid.lot(), new Line(1, mark), revision, mark)
-                    .with(Scope.byMark(revision));
-        }
         return new Value(
                         bidder(bid),
                         bid.lot(),
                         new Line(0, bid.lineId().number()),
                         revision,
-                        mark,
+                        bid.lineId().number(),
                         bid.withdraws() ? Optional.empty() : Optional.of(new Money(bid.amount())),
                         new Money(bid.deposit()))
                 .withMegawatts(bid.quantity());

@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
@@ -76,7 +77,7 @@ final class Bidding implements SimulatedClient.Front {
     }
 
     /** Sends every bid, alone or in bursts: most in the last moments, some early and some too late. */
-    void rush() {
+    void rush(Edition rules) {
         for (int shard = 0; shard < cluster.shards(); shard++) {
             int ofShard = shard;
             List<Machine> doors = fleet.inShard(shard);
@@ -84,18 +85,19 @@ final class Bidding implements SimulatedClient.Front {
             List<Bid> all =
                     sale.bids().stream().filter(bid -> bid.shard() == ofShard).toList();
             List<Bid> bids =
-                    dice.some(all.stream().filter(bid -> !bid.isRetired()).toList(), Integer.MAX_VALUE);
+                    dice.some(all.stream().filter(bid -> !bid.isRetired(rules)).toList(), Integer.MAX_VALUE);
             if (!bids.isEmpty()) {
                 // So early that voters may lose their disks, and be offered its rival, before the close.
                 agenda.at(sale.closesAtNs() - 2600 * MS, () -> smuggle(linking.asSent(bids.subList(0, 1)), doors));
             }
-            for (Bid retired : all.stream().filter(Bid::isRetired).toList()) {
+            List<Bid> refused = all.stream().filter(bid -> bid.isRetired(rules)).toList();
+            for (Bid retired : refused) {
                 agenda.at(sale.closesAtNs() - dice.spanNs(40, 1800), () -> {
                     auction.sent(retired);
                     submit(List.of(retired), dice.pick(favourites));
                 });
             }
-            for (Bid retired : all.stream().filter(Bid::isRetired).limit(1).toList()) {
+            for (Bid retired : dice.some(refused, 1)) {
                 // It ends the lane that it is in, so it goes late, and to the last liar rather than the first.
                 agenda.at(sale.closesAtNs() - dice.spanNs(50, 1000), () -> smuggle(List.of(retired), doors.reversed()));
             }

@@ -213,13 +213,13 @@ public final class Simulation {
             Sale sale = market.roughSale(
                     "auction-" + (witness.auctions().size() + 1),
                     closeNs,
-                    first ? dice.between(100, 140) : dice.between(6, 40));
+                    first ? dice.between(100, 140) : dice.between(6, 40), witness.rules());
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);
             Bidding bidding = new Bidding(
                     keys.cluster(), auction, market.linker(), fleet, agenda, dice.fork(), nemesis::onReceipt);
-            bidding.rush();
+            bidding.rush(witness.rules());
             if (hasSmallAllowances()) {
                 bidding.sendCommitsAhead();
             }

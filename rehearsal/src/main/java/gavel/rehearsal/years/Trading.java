@@ -1,5 +1,8 @@
 package gavel.rehearsal.years;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -82,17 +85,13 @@ final class Trading {
     }
 
     private List<CompletableFuture<Fate>> bid(Bidding bidding, Cluster cluster, int shard) {
-        List<Sealer.Draft> drafts = IntStream.range(0, bids)
+        List<Sealer.Value> drafts = IntStream.range(0, bids)
                 .filter(bid -> cluster.shardOf(name(bid % ACCOUNTS)) == shard)
-                .mapToObj(bid -> new Sealer.Draft(
-                        new Sealer.Bidder(keys.get(bid % ACCOUNTS), shard),
-                        bid % LOTS,
-                        new Money(bid + 1),
-                        // The last few exceed it, so that rows differ in status.
-                        new Money(bids * 99L / 100),
-                        Optional.empty()))
+                .mapToObj(bid -> Sealer.Value.onNewLine(new Sealer.Bidder(keys.get(bid % ACCOUNTS), shard), bid % LOTS, Revision.EARLIEST, new Money(bid + 1),
+// The last few exceed it, so that rows differ in status.
+new Money(bids * 99L / 100), random))
                 .toList();
-        return drafts.isEmpty() ? List.of() : bidding.send(bidding.sealer().bids(drafts, random));
+        return drafts.isEmpty() ? List.of() : bidding.send(bidding.sealer().seal(drafts, random));
     }
 
     private static String name(int account) {

@@ -1,5 +1,6 @@
 package gavel.rehearsal.fuzz;
 
+import gavel.protocol.Edition;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.SealedScalar;
 import gavel.crypto.tdh2.ThresholdKey;
@@ -42,8 +43,8 @@ final class Arbitrary {
     Arbitrary(Dice dice) {
         this.dice = dice;
         List<Bid> bids = new Market(CLUSTER, dice)
-                .roughSale("arbitrary", 1, 12).bids().stream()
-                        .filter(bid -> !bid.isRetired())
+                .roughSale("arbitrary", 1, 12, Edition.V5).bids().stream()
+                        .filter(bid -> !bid.entry().isOld())
                         .toList();
         this.special = Map.ofEntries(
                 Map.entry(int.class, () -> (int) number()),

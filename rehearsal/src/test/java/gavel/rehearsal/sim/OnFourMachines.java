@@ -141,10 +141,6 @@ abstract class OnFourMachines implements Machine.Operator {
         return seal(sealer, bidder, Line.numbered(++lines), now(), 0, depositCents);
     }
 
-    Entries plainBid() {
-        return day.bids(List.of(new Sealer.Draft(anna, 0, Money.ZERO, new Money(100), Optional.empty())), dice);
-    }
-
     Entries value(Line line, Revision revision, long cents) {
         return seal(day, anna, line, revision, cents, 100);
     }

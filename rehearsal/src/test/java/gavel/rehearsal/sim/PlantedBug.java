@@ -23,6 +23,7 @@ import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_COME_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
+import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
@@ -478,8 +479,14 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.bid.LotHistory", "sweeps(lastSweep.date, said.date)", "false"),
             bug("a mark that ends no bid on another line", RESULTS_MATCH_THE_MODEL)
-                    .on(Scene.ROUGH_BOOKS)
+                    .on(Scene.ROUGH_MARKS)
                     .in("protocol.bid.LotHistory", "endEarlierBids(at, said);", ""),
+            bug("a mark that ends a bid though it is only a label", RESULTS_MATCH_THE_MODEL)
+                    .on(Scene.ROUGH_BOOKS)
+                    .in("protocol.bid.LotHistory", "rules == Edition.V5", "rules.has(Edition.V5)"),
+            bug("a vote for a liar's undated or conditional entry", RETIRED_FORMS_STAY_OUT)
+                    .on(Scene.RETIRED_FORMS)
+                    .in("core.lane.TickInbox", "entries.isAdmissible(rules)", "entries.isAdmissible(Edition.V5)"),
             bug("half a set that counts", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", ".orElse(new int[0])", ".orElse(members(set).toArray())"),

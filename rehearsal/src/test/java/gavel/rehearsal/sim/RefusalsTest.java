@@ -138,10 +138,10 @@ class RefusalsTest extends OnFourMachines {
 
     @Test
     void aChangeInARetiredFormIsRefusedHoweverFarTheBookLagsAndHoweverLate() {
-        Entries original = plainBid();
+        Entries original = value(Line.FIRST, Revision.EARLIEST, 0);
         assertThat(send(1, day, original)).isEqualTo("receipt");
         withhold(BiddingMessage.class);
-        assertThat(send(1, day, value(lineOf(day, original), now(), 70))).isEqualTo("receipt");
+        assertThat(send(1, day, value(Line.FIRST, now(), 70))).isEqualTo("receipt");
         Entries change = inOldLayout(original);
 
         for (long waitNs : List.of(0L, 56 * SECOND)) {
@@ -154,9 +154,9 @@ class RefusalsTest extends OnFourMachines {
 
     @Test
     void ofADatedChangeAndAnOldEntryThatArriveTogetherOnlyTheDatedOneGetsAReceipt() {
-        Entries original = plainBid();
+        Entries original = value(Line.FIRST, Revision.EARLIEST, 0);
         assertThat(send(1, day, original)).isEqualTo("receipt");
-        Entries dated = value(lineOf(day, original), now(), 70);
+        Entries dated = value(Line.FIRST, now(), 70);
         run(5 * SECOND);
         List<Answers> replies = new ArrayList<>();
 

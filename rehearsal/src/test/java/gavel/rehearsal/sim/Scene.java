@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -45,6 +46,10 @@ enum Scene {
     ROUGH_MARKET,
     /** The same with sets of megawatts. */
     ROUGH_BOOKS,
+    /** The same under the rules of 5.0.0, with marks that end bids and with conditional changes. */
+    ROUGH_MARKS,
+    /** A liar puts entries in the forms of 5.0.0 in its lanes. */
+    RETIRED_FORMS,
     /** One such auction, with a liar that takes flawed entries. An outsider then opens it again. */
     REOPENED,
     /** The exchange bars accounts before a close, after it, and after a cut. */
@@ -110,23 +115,24 @@ enum Scene {
             case FALSE_MEMORIES -> plot(Map.of(LIAR, List.of(Lie.FALSE_CLAIMS)));
             case FALSE_WITNESSES -> plot(Map.of(1, List.of()), Scheme.FALSE_AMOUNTS);
             case FALSE_VOUCHERS -> plot(Map.of(1, List.of()), Scheme.FALSE_WORD);
-            case REOPENED -> plot(Map.of(4, List.of()));
+            case REOPENED, RETIRED_FORMS -> plot(Map.of(4, List.of()));
             case BAD_BLIND -> plot(Map.of(2, List.of(Lie.BAD_BLIND)));
             default -> plot(Map.of());
         };
         Size size = switch (this) {
-            case REOPENED, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND -> new Size(4, 3, 1);
+            case REOPENED, RETIRED_FORMS, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND -> new Size(4, 3, 1);
             case CLOCK_SET_BACK -> FIVE;
             default -> plot.lies().isEmpty() ? new Size(3, 2, 1) : FIVE;
         };
         Scale scale = new Scale(
                 Map.of(Threshold.CERTIFICATES_IN_A_MESSAGE, 1, Threshold.WORTH_VOUCHING, 1, Threshold.FAR_BEHIND, 1));
-        return new Stage(seed, size, plot, scale, new Capacity(seed, this == ROUGH_BOOKS || this == REOPENED));
+        Capacity capacity = new Capacity(seed, this == ROUGH_BOOKS || this == ROUGH_MARKS || this == REOPENED);
+        return new Stage(seed, size, plot, scale, capacity, this == ROUGH_MARKS ? Edition.V5 : Edition.V6);
     }
 
     private void act(Stage stage) {
         switch (this) {
-            case ROUGH_MARKET, ROUGH_BOOKS -> IntStream.of(200, 200).forEach(stage::listRough);
+            case ROUGH_MARKET, ROUGH_BOOKS, ROUGH_MARKS, RETIRED_FORMS -> IntStream.of(200, 200).forEach(stage::listRough);
             case REOPENED -> {
                 stage.listRough(140);
                 stage.reopenAll();

@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim;
 
+import java.util.function.Supplier;
+import gavel.protocol.bid.Revision;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -239,9 +241,9 @@ final class ShardCosts implements Machine.Operator {
 
     /** One bid on each lot, at an even rate up to the close, at each validator in turn. */
     private void bid(Sealer sealer, Sealer.Bidder bidder, int lots) {
-        Entries entries = sealer.bids(
+        Entries entries = sealer.seal(
                 IntStream.range(0, lots)
-                        .mapToObj(lot -> new Sealer.Draft(bidder, lot, Money.ZERO, Money.ZERO, Optional.empty()))
+                        .mapToObj(lot -> Sealer.Value.onNewLine(bidder, lot, Revision.EARLIEST, Money.ZERO, Money.ZERO, dice))
                         .toList(),
                 dice);
         for (int lot = 0; lot < lots; lot++) {

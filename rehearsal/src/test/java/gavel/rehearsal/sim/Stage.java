@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
@@ -49,15 +50,16 @@ final class Stage {
     private int bidsUsed;
 
     /** Starts a cluster, and opens its accounts. */
-    Stage(long seed, Size size, Plot plot, Scale scale, Capacity capacity) {
+    Stage(long seed, Size size, Plot plot, Scale scale, Capacity capacity, Edition rules) {
         dice = new Dice(seed);
-        keys = Keys.of(size);
+        keys = Keys.of(size, rules);
         network = new Network(agenda, new Weather(0, 0, 0, 5 * MS, 10 * MS, MS, 2_000), dice.fork());
         witness = new Witness(keys, plot.lies().keySet(), agenda);
         network.tap(witness);
         fleet = new Fleet(keys, size, plot, scale, witness, agenda, network, dice.fork());
         market = new Market(keys.cluster(), capacity, dice.fork());
         exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
+        fleet.all().forEach(machine -> machine.install(rules));
         fleet.all().forEach(Machine::start);
         exchange.enrol(market.traders());
         runUntil(20_000, exchange::isDone);
@@ -82,8 +84,8 @@ final class Stage {
     /** Lists an auction with every kind of entry, which its clients send as on any day. */
     AuctionWatch listRough(int entries) {
         AuctionWatch auction =
-                list(market.roughSale("rough-" + witness.auctions().size(), agenda.nowNs() + 3 * SECOND, entries));
-        bidding.rush();
+                list(market.roughSale("rough-" + witness.auctions().size(), agenda.nowNs() + 3 * SECOND, entries, witness.rules()));
+        bidding.rush(witness.rules());
         return auction;
     }
 

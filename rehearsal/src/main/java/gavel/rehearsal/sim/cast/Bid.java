@@ -1,5 +1,8 @@
 package gavel.rehearsal.sim.cast;
 
+import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -27,8 +30,11 @@ public record Bid(
         Line line,
         long revision) {
 
-    public boolean isRetired() {
-        return entry.isOld();
+    /** Whether an auction under these rules must take no entry of its form. */
+    public boolean isRetired(Edition rules) {
+        return entry.isOld()
+                || (rules.has(Edition.V6)
+                        && (entry.revision(0) < Revision.FIRST_DATE || entry.scope(0) instanceof Scope.Conditional));
     }
 
     public Digest slot() {

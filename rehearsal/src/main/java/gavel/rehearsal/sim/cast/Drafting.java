@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim.cast;
 
+import gavel.protocol.legacy.EarlierSealer;
+import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.NO_MASK_SERVES_TWICE;
 
 import gavel.crypto.group.Element;
@@ -33,6 +35,8 @@ import java.util.stream.IntStream;
 final class Drafting {
     private static final int PRICES = 5;
 
+    private static final Revision UNDATED = new Revision(Revision.FIRST_DATE - 1);
+
     private final Market market;
     private final Listing listing;
     private final Sealer sealer;
@@ -60,40 +64,34 @@ final class Drafting {
     }
 
     /** Half are on line 1, so some meet there as they do from two machines that have not seen each other. */
-    void addNewBid(Bidder bidder) {
-        if (dice.chance(0.2)) {
-            Draft draft = plain(bidder);
-            Entries entry = sealer.bids(List.of(draft), dice);
-            Line line = Line.startOf(entry.slot(sealer.auction(), bidder.shard(), 0));
-            add(bidder, entry, true, draft.amount().cents(), 0, line, 0);
+    void addNewBid(Bidder bidder, Edition rules) {
+        if (!rules.has(Edition.V6) && dice.chance(0.2)) {
+            addPlain(newValue(bidder));
         } else {
             add(newValue(bidder));
         }
     }
 
     /** A withdrawal, an unchanged price or a new one. Its revision may be above, below or equal to the old one's. */
-    void addChange() {
+    void addChange(Edition rules) {
         int target = target();
         Bid old = bids.get(target);
         Bidder bidder = dice.chance(0.9) ? bidders.get(target) : market.anyBidder();
         int lot = dice.chance(0.95) ? old.entry().lot(0) : lot();
         Revision revision = old.revision() > 0 ? new Revision(old.revision() + dice.between(-1, 2)) : revision();
         int kind = dice.nextInt(4);
-        Scope scope = count() % 3 == 0
-                ? new Scope.Conditional(revision.value() - 1 - count() % 4, count() % 9 == 0)
-                : Scope.LINE;
+        Optional<Scope.Conditional> condition = Optional.of(conditionBelow(revision)).filter(_ -> !rules.has(Edition.V6) && count() % 3 == 0);
         Line line = nextLine(old);
         long mark = nextMark(old);
         if (kind == 0) {
-            add(Value.withdrawal(bidder, lot, line, revision, mark).with(count() % 3 == 1 ? Scope.SWEEP : scope));
+            add(Value.withdrawal(bidder, lot, line, revision, mark).with(count() % 3 == 1 ? Scope.SWEEP : Scope.LINE), condition, 0);
         } else {
             boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
             Money amount = unchanged ? new Money(old.cents()) : price();
             Money deposit =
                     unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
             add(
-                    Value.bid(bidder, lot, line, revision, mark, amount, deposit)
-                            .with(scope),
+                    Value.bid(bidder, lot, line, revision, mark, amount, deposit), condition,
                     unchanged
                             ? market.capacity()
                                     .mostlyKeep(old.megawatts(), listing.lots().get(lot))
@@ -177,7 +175,7 @@ final class Drafting {
                 : Value.bid(bidder, old.entry().lot(0), old.line(), revision(), Entries.NO_MARK, price(), deposit());
         switch (dice.nextInt(8)) {
             case 0 -> {
-                addChange();
+                addChange(Edition.V6);
                 bids.add(bids.removeLast().withBrokenSignature());
             }
             case 1 -> {
@@ -192,7 +190,14 @@ final class Drafting {
                         false);
             case 4 -> addReplay(bidder);
             case 6 -> add(value, hand.withoutZeros(seal(value), price().cents()), true);
-            case 5 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, 0, old.line(), 0);
+            case 5 -> {
+                switch (dice.nextInt(4)) {
+                    case 0 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, 0, old.line(), 0);
+                    case 1 -> addPlain(value);
+                    case 2 -> add(value, Optional.of(conditionBelow(value.revision())), quantity(value.lot()));
+                    default -> add(Value.bid(bidder, value.lot(), value.line(), UNDATED, value.mark(), price(), deposit()));
+                }
+            }
             default -> add(value, hand.unopenable(seal(value)), true);
         }
     }
@@ -250,17 +255,18 @@ final class Drafting {
         Money amount = price();
         KeySecrets secrets = new KeySecrets(bidder.key(), sealer.auction());
         String reference = dice.chance(0.3) ? "order-" + count() : "";
-        Line line = dice.chance(0.4)
-                ? secrets.namedLine(
-                        listing.name(),
-                        listing.lots().get(lot).name(),
-                        reference.isEmpty() ? "step-" + count() : reference)
-                : Line.FIRST;
+        Line line = dice.chance(0.4) ? secrets.namedLine(listing.name(), listing.lots().get(lot).name(), reference.isEmpty() ? "step-" + count() : reference) : Line.FIRST;
         return Value.bid(bidder, lot, line, revision(), secrets.mark(lot, reference), amount, deposit());
     }
 
-    private Draft plain(Bidder bidder) {
-        return new Draft(bidder, lot(), price(), deposit(), Optional.empty());
+    private void addPlain(Value bid) {
+        Entries entry = new EarlierSealer(sealer).plain(List.of(bid), dice);
+        Line line = Line.startOf(entry.slot(sealer.auction(), bid.bidder().shard(), 0));
+        add(bid.bidder(), entry, true, bid.amount().orElseThrow().cents(), 0, line, 0);
+    }
+
+    private Scope.Conditional conditionBelow(Revision revision) {
+        return new Scope.Conditional(revision.value() - 1 - count() % 4, count() % 9 == 0);
     }
 
     private int lot() {
@@ -297,15 +303,15 @@ final class Drafting {
     }
 
     private void add(Value value) {
-        add(value, value.amount().isPresent() ? quantity(value.lot()) : 0);
+        add(value, Optional.empty(), value.amount().isPresent() ? quantity(value.lot()) : 0);
     }
 
-    private void add(Value value, int megawatts) {
+    private void add(Value value, Optional<Scope.Conditional> condition, int megawatts) {
         boolean writeOnly = dice.chance(0.1);
         long seed = dice.nextLong();
         // One twin is signed now, for dishonest bidders to copy, and the other when it is sent.
         Supplier<List<Prepared>> twin =
-                () -> sealer.prepare(List.of(value.withMegawatts(megawatts)), writeOnly, new Dice(seed));
+                () -> prepare(value.withMegawatts(megawatts), condition, writeOnly, seed);
         long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
         add(
                 value.bidder(),
@@ -317,8 +323,14 @@ final class Drafting {
                 value.revision().value());
         linkable.put(bids.getLast(), new Sale.Linkable(twin.get().getFirst(), writeOnly, value.bidder()));
         if (writeOnly && value.amount().isPresent()) {
-            requireApart(twin.get(), sealer.prepare(List.of(value.withMegawatts(megawatts + 1)), true, new Dice(seed)));
+            requireApart(twin.get(), prepare(value.withMegawatts(megawatts + 1), condition, true, seed));
         }
+    }
+
+    private List<Prepared> prepare(Value value, Optional<Scope.Conditional> condition, boolean writeOnly, long seed) {
+        return condition
+                .map(it -> List.of(new EarlierSealer(sealer).prepare(value, it, writeOnly, new Dice(seed))))
+                .orElseGet(() -> sealer.prepare(List.of(value), writeOnly, new Dice(seed)));
     }
 
     /** As if a restored machine had sealed the second. A body's last bytes hide zeros, so they are its mask. */

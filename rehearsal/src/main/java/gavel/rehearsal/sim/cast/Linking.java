@@ -81,7 +81,7 @@ public final class Linking {
         }
         if (sound == null) {
             boolean isForgedBid = !bid.signed()
-                    && !bid.isRetired()
+                    && !bid.entry().isOld()
                     && bid.entry().isSealed(0)
                     && !bid.entry().hasLink(0);
             return victimOf(bid)

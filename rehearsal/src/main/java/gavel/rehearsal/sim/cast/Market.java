@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim.cast;
 
+import gavel.protocol.Edition;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
@@ -80,15 +81,19 @@ public final class Market {
         return traders.getFirst();
     }
 
-    /** An auction with this many entries. Half are new bids, a third changes and withdrawals, and the rest flawed. */
-    public Sale roughSale(String name, long closesAtNs, int entries) {
+    /**
+     * An auction with this many entries. Half are new bids, a third changes and withdrawals, and the rest flawed.
+     *
+     * @param rules those that its traders expect. An upgrade may come before its listing
+     */
+    public Sale roughSale(String name, long closesAtNs, int entries, Edition rules) {
         Drafting sale = drafting(name, closesAtNs);
         while (sale.count() < entries / 2) {
-            sale.addNewBid(anyBidder());
+            sale.addNewBid(anyBidder(), rules);
         }
         while (sale.count() < entries) {
             if (dice.chance(0.65)) {
-                sale.addChange();
+                sale.addChange(rules);
             } else {
                 sale.addFlawedEntry();
             }

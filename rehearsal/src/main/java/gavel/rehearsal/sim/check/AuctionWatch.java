@@ -72,6 +72,7 @@ public final class AuctionWatch {
     private final Set<Result> resultsChecked = new HashSet<>();
     private final Set<Digest> late = new HashSet<>();
     private @Nullable NaiveTally model;
+    private @Nullable Edition rules;
     private boolean cancelled;
     private boolean settled;
 
@@ -135,7 +136,7 @@ public final class AuctionWatch {
     /** A client could now hold a verified receipt. */
     public void acknowledge(Bid bid, Rank rank) {
         Acknowledged receipt = new Acknowledged(bid, rank, agenda.nowNs());
-        RETIRED_FORMS_STAY_OUT.require(!bid.isRetired(), () -> bid + " has a retired form, and a receipt");
+        RETIRED_FORMS_STAY_OUT.require(!bid.isRetired(rules()), () -> bid + " has a retired form, and a receipt");
         receipts.add(receipt);
         requireInCut(receipt);
     }
@@ -252,7 +253,7 @@ public final class AuctionWatch {
                 Bid bid = byLeaf.get(batch.entries().leaf(i));
                 REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");
                 RETIRED_FORMS_STAY_OUT.require(
-                        !Objects.requireNonNull(bid).isRetired(), () -> bid + " has a retired form, and is in the cut");
+                        !Objects.requireNonNull(bid).isRetired(rules()), () -> bid + " has a retired form, and is in the cut");
                 links.add(batch.header().first() + i, new Copy(bid, batch.rank(i)));
             }
         }
@@ -268,8 +269,17 @@ public final class AuctionWatch {
         }
     }
 
-    void close(Edition rules, Books.Admitted admitted) {
-        model = new NaiveTally(cluster, sale, rules, admitted, copies());
+    void list(Edition under) {
+        rules = under;
+    }
+
+    private Edition rules() {
+        ONE_LOG.require(rules != null, () -> sale + " took an entry before it was listed");
+        return Objects.requireNonNull(rules);
+    }
+
+    void close(Books.Admitted admitted) {
+        model = new NaiveTally(cluster, sale, rules(), admitted, copies());
         requireLateOutOfCut();
     }
 

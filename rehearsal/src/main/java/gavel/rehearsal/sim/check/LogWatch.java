@@ -172,6 +172,7 @@ final class LogWatch {
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {
                 rules.list(auction);
+                auctions.apply(auction).list(rules.now());
                 books.list(auction, auctions.apply(auction).sale().listing().closeNs());
             }
             case Outcome.Cancelled(Digest auction, var _) -> {
@@ -204,7 +205,7 @@ final class LogWatch {
             unsettled.stream().filter(AuctionWatch::isCut).findFirst().ifPresent(auction -> {
                 Edition edition = rules.of(auction.sale().id());
                 agenda.tell(() -> "close entry of " + auction.sale() + " under " + edition);
-                auction.close(edition, books.close(auction.sale().id()));
+                auction.close(books.close(auction.sale().id()));
             });
         }
     }

@@ -68,7 +68,7 @@ final class NaiveTally {
                 .toList();
         counted.values().removeIf(copy -> copy.bid().entry().isCommit(0));
         this.history = new NaiveLots(
-                counted.values().stream().map(Copy::bid).filter(this::counts).toList(), sweeps, rules.has(Edition.V5));
+                counted.values().stream().map(Copy::bid).filter(this::counts).toList(), sweeps, rules == Edition.V5);
         counted.values().stream()
                 .sorted(Comparator.comparing(sets::rank))
                 .forEach(copy -> statuses.put(copy, judge(copy)));
