@@ -14,9 +14,14 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.legacy.EarlierSealer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -255,16 +260,21 @@ class MegawattBidsTest {
     }
 
     @Test
-    void aCommandThatSkipsEarlierBooksKnowsThatOneEndedAPlainBid() {
+    void aCommandThatSkipsEarlierBooksKnowsThatOneEndedAPlainBid() throws Exception {
+        venue.close();
+        venue = new Venue(folder.resolve("earlier"), Edition.V5);
+        desk = venue.enrol("desk", 3_000);
         list("limit");
         Client client = venue.client();
         AuctionInfo day = Futures.await(client.reader().auction("day"));
         int shard = client.cluster().shardOf("desk");
         Bidding bidding = client.bidding(day.id(), day.closeNs(), shard);
         Sealer.Bidder bidder = new Sealer.Bidder(AccountFolder.open(desk).keys().getFirst(), shard);
-        Sealer.Draft plain = new Sealer.Draft(bidder, 2, new Money(20_000), Money.ZERO, Optional.empty());
-        var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom()))
-                .getFirst());
+        Sealer.Value plain = Sealer.Value.bid(
+                bidder, 2, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, new Money(20_000), Money.ZERO);
+        var _ = Futures.await(
+                bidding.send(new EarlierSealer(bidding.sealer()).plain(List.of(plain), new SecureRandom()))
+                        .getFirst());
         gives(0, "bid set " + venue.file("lot,amount,quantity\n" + "hour,0.01,1\n".repeat(1_000)));
         gives(0, "bid set " + venue.file("lot,amount,quantity\nhour,0.01,1\n"));
         gives(0, "bid place whole 50");

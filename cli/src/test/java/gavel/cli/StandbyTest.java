@@ -8,8 +8,13 @@ import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.legacy.EarlierSealer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +23,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -218,15 +222,17 @@ class StandbyTest {
 
     @Test
     void itNeedsNoRoundForEachSetThatAPlainBidMakesItRead(@TempDir Path folder) throws Exception {
-        try (Venue own = new Venue(folder)) {
+        try (Venue own = new Venue(folder, Edition.V5)) {
             Player surf = new Player(own, "surf", 10_000_000, player.close());
             Bidding bidding =
                     own.client().bidding(surf.auction().id(), surf.auction().closeNs(), 0);
             Sealer.Bidder bidder =
                     new Sealer.Bidder(AccountFolder.open(surf.home).keys().getFirst(), 0);
-            Sealer.Draft plain = new Sealer.Draft(bidder, 1, new Money(2_000), new Money(50_000), Optional.empty());
-            var _ = Futures.await(bidding.send(bidding.sealer().bids(List.of(plain), new SecureRandom()))
-                    .getFirst());
+            Sealer.Value plain = Sealer.Value.bid(
+                    bidder, 1, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, new Money(2_000), new Money(50_000));
+            var _ = Futures.await(
+                    bidding.send(new EarlierSealer(bidding.sealer()).plain(List.of(plain), new SecureRandom()))
+                            .getFirst());
             for (int price = 50; price < 58; price++) {
                 surf.run(surf.home, "bid set " + own.file("lot,amount\nsouth,60\nnorth," + price));
             }

@@ -8,9 +8,12 @@ import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.KeyFile;
+import gavel.rehearsal.cluster.Addresses;
+import gavel.rehearsal.cluster.ClusterFolder;
 import gavel.rehearsal.cluster.EmbeddedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,8 +34,15 @@ final class Venue implements AutoCloseable {
     private final Client client;
 
     Venue(Path folder) throws Exception {
+        this(folder, Edition.NEWEST);
+    }
+
+    /** Its auctions have these rules, as one has that was listed before an upgrade. */
+    Venue(Path folder, Edition rules) throws Exception {
         this.folder = folder;
-        cluster = new EmbeddedCluster(folder.resolve("cluster"), 4, 3, weather::clock, weather, weather::lets);
+        weather.rules = rules;
+        ClusterFolder keys = ClusterFolder.create(folder.resolve("cluster"), 4, 3, 1, Addresses.loopback());
+        cluster = new EmbeddedCluster(keys.under(rules), weather::clock, weather, weather::lets);
         network = new Network(cluster.folder().cluster());
         client = network.client();
     }

@@ -7,6 +7,7 @@ import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.node.net.SocketWatcher;
 import gavel.node.port.Incoming;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Reason;
@@ -38,6 +39,9 @@ import java.util.stream.Stream;
 
 /** Faults between a test's traders and its validators, and the validators' clocks. Only a lost read makes a test wait. */
 final class Weather implements SocketWatcher {
+    /** The newest that the validators know. Set it before they start. */
+    Edition rules = Edition.NEWEST;
+
     enum Fault {
         /** Entries stay on their way until the test delivers them. The sender gives up at once, as it would in the end. */
         HELD,
@@ -173,6 +177,11 @@ final class Weather implements SocketWatcher {
 
     Host clock(Host real) {
         return new ForwardingHost(real) {
+            @Override
+            public Edition newestRules() {
+                return rules;
+            }
+
             @Override
             public long wallNs() {
                 return host.wallNs() + ahead.toNanos();

@@ -1,8 +1,5 @@
 package gavel.client;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static gavel.client.ScriptedCluster.LIARS;
 import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
@@ -19,6 +16,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -28,13 +26,13 @@ import java.net.ServerSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,8 +164,9 @@ class BiddingTest extends OnScriptedCluster {
         servers.script = asked -> refuse(asked, Reason.BAD_PROOF);
         Sealer sealer = new Sealer(servers.cluster, AUCTION);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        Entries bid =
-                sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)), random);
+        Entries bid = sealer.seal(
+                List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)),
+                random);
         assertThat(send(sealer.sign(brokenAt(bid, Entries.PROOF_AT).bytes(), List.of(bidder)), LATER))
                 .containsExactly(new Fate.Unknown(Reason.BAD_PROOF));
     }
@@ -470,8 +469,10 @@ class BiddingTest extends OnScriptedCluster {
 
     private Entries bids(int count) {
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
-        return new Sealer(servers.cluster, AUCTION).seal(Stream.generate(draft).limit(count).toList(), random);
+        Supplier<Sealer.Value> draft =
+                () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
+        return new Sealer(servers.cluster, AUCTION)
+                .seal(Stream.generate(draft).limit(count).toList(), random);
     }
 
     private void acknowledge(Asked asked) {

@@ -1,8 +1,5 @@
 package gavel.client;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +8,12 @@ import gavel.client.policy.Delivery;
 import gavel.client.policy.Errands;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
-import java.util.Collections;
-import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,10 +28,11 @@ class BurstCopiesTest extends OnScriptedCluster {
         client.runMs(CLOSE_MS - leftMs - client.nowMs());
         Random random = new Random(1);
         Sealer.Bidder bidder = new Sealer.Bidder(SigningKey.generate(random), 0);
-        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
+        Supplier<Sealer.Value> draft =
+                () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random);
 
-        client.sendTogether(
-                new Sealer(servers.cluster, Digest.ZERO).seal(Stream.generate(draft).limit(Delivery.BURST).toList(), random));
+        client.sendTogether(new Sealer(servers.cluster, Digest.ZERO)
+                .seal(Stream.generate(draft).limit(Delivery.BURST).toList(), random));
         client.runMs(20);
         if (noticed) {
             client.kept.forEach(Errands.Listener::onNotice);

@@ -1,8 +1,5 @@
 package gavel.client;
 
-import gavel.protocol.bid.Line;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static gavel.client.ManualTransport.CLOSE_MS;
 import static gavel.client.ScriptedCluster.QUORUM;
 import static gavel.client.ScriptedCluster.SIZE;
@@ -13,13 +10,13 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,7 +57,8 @@ class WindowTest extends OnScriptedCluster {
 
     @Test
     void aFileThatFindsNoRoomHoldsUpNeitherWithdrawalsNorAnotherAccount() {
-        Entries withdrawals = request(sealer.seal(List.of(Sealer.Value.withdrawal(BIDDER, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK)), random));
+        Entries withdrawals = request(sealer.seal(
+                List.of(Sealer.Value.withdrawal(BIDDER, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK)), random));
         Entries others = request(bid(new Sealer.Bidder(SigningKey.generate(random), 0)));
         client.script = request -> List.of(withdrawals, others).contains(request.entries())
                 ? acknowledge(request)
@@ -117,7 +115,9 @@ class WindowTest extends OnScriptedCluster {
     }
 
     private Entries bid(Sealer.Bidder bidder) {
-        return sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)), random);
+        return sealer.seal(
+                List.of(Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(5), new Money(9), random)),
+                random);
     }
 
     private Answers acknowledge(Request request) {

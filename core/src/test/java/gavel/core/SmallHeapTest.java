@@ -1,8 +1,5 @@
 package gavel.core;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.HeapSpace;
@@ -18,6 +15,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Instruction;
@@ -42,7 +40,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -569,12 +569,17 @@ class SmallHeapTest {
     /** In the lanes of the three large ones, in turn. */
     private void bid(Digest auction, int bids) {
         Sealer sealer = new Sealer(keys.cluster(), auction);
-        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(new Sealer.Bidder(trader, 0), 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(
+                new Sealer.Bidder(trader, 0), 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
         for (int batch = 0; batch < bids / BIDS_IN_A_BATCH; batch++) {
             up.get(1 + batch % 3)
                     .submit(
                             auction,
-                            sealer.seal(Stream.generate(draft).limit(BIDS_IN_A_BATCH).toList(), random),
+                            sealer.seal(
+                                    Stream.generate(draft)
+                                            .limit(BIDS_IN_A_BATCH)
+                                            .toList(),
+                                    random),
                             new Sender(1, true),
                             _ -> {});
             agenda.runFor(Duration.ofMillis(30));

@@ -14,7 +14,7 @@ public enum Edition {
     /** Every entry has a line and a date, and none has a condition. A mark is only a label. */
     V6;
 
-    public static final Edition NEWEST = V5;
+    public static final Edition NEWEST = V6;
 
     /** Reads a field that {@link #field} made. */
     public static Edition of(Optional<Edition> field) {

@@ -1,8 +1,5 @@
 package gavel.cli.validator;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +18,7 @@ import gavel.node.store.DiskStore;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.Json;
 import gavel.protocol.file.KeyFile;
@@ -306,7 +304,8 @@ class AdministratorTest {
         int shard = cluster.shardOf("anna");
         Bidding bidding = client.bidding(auction, listing.closeNs(), shard);
         List<Sealer.Value> drafts = IntStream.rangeClosed(1, BIDS)
-                .mapToObj(cents -> Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, shard), 0, Revision.EARLIEST, new Money(cents), new Money(200), RANDOM))
+                .mapToObj(cents -> Sealer.Value.onNewLine(
+                        new Sealer.Bidder(ANNA, shard), 0, Revision.EARLIEST, new Money(cents), new Money(200), RANDOM))
                 .toList();
         Futures.all(bidding.send(bidding.sealer().seal(drafts, RANDOM))).join();
         client.reader().end(auction).join();

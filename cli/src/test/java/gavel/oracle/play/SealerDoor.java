@@ -18,10 +18,10 @@ import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
+import gavel.protocol.legacy.EarlierSealer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Bids on a line, or with none, or withdraws a lot. It seals what the TypeScript client would without a read,
@@ -52,10 +52,9 @@ record SealerDoor(Path clusterFile, Path folder) implements Door {
         Money amount = Performance.euros(row.ask().price());
         Money deposit = Performance.euros(Performance.DEPOSIT);
         if (row.reference().equals(Row.UNDATED)) {
-            return bidding.sealer()
-                    .bids(
-                            List.of(new Sealer.Draft(bidder, lot, amount, deposit, Optional.empty())),
-                            new SecureRandom());
+            Sealer.Value bid =
+                    Sealer.Value.bid(bidder, lot, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, amount, deposit);
+            return new EarlierSealer(bidding.sealer()).plain(List.of(bid), new SecureRandom());
         }
         Revision now = Futures.await(bidding.revision());
         if (row.ask().isPresent() && row.line() == 0) {

@@ -90,7 +90,7 @@ final class Word {
         return precedence.withdrawal() || isCommit();
     }
 
-    /** Whether it is a {@link Scope#byMark withdrawal by mark}, in a listing that knows those. */
+    /** Whether it is a {@link Scope#isByMark withdrawal by mark}, in a listing that knows those. */
     boolean isByMark() {
         return listing.lines().hasMarks() && Scope.isByMark(scope(), entry.isWithdrawal(0), sealedMark);
     }

@@ -1,12 +1,11 @@
 package gavel.core.admission;
 
-import gavel.core.bidding.Batches;
-import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.slot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;

@@ -1,6 +1,5 @@
 package gavel.core.admission;
 
-import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.all;
 import static gavel.core.bidding.Batches.bid;
@@ -15,6 +14,7 @@ import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
 import gavel.core.lane.ShardLimits;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;

@@ -1,16 +1,15 @@
 package gavel.core.admission;
 
-import gavel.core.bidding.Batches;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.EARLIER;
 import static gavel.core.bidding.Batches.FUNDS;
 import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.all;
-import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.bidOn;
 import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A set takes funds and allowance from its commit on, and is judged beside all that it leaves standing. */
 class CommitsTest {
@@ -37,7 +35,8 @@ class CommitsTest {
     @ValueSource(booleans = {false, true})
     void aBookNeedsFundsBesideABidThatItDoesNotEnd(boolean isPlain) {
         bench = isPlain ? Bench.underV5() : bench;
-        assertThat(send(isPlain ? Batches.plainBids(1, FUNDS) : bidOn(9, 5, FUNDS))).containsExactly("receipt");
+        assertThat(send(isPlain ? Batches.plainBids(1, FUNDS) : bidOn(9, 5, FUNDS)))
+                .containsExactly("receipt");
 
         assertThat(set(book(2, 1, 1))).isEqualTo("insufficient_funds");
     }

@@ -1,6 +1,5 @@
 package gavel.core.admission;
 
-import gavel.core.bidding.Batches;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.AUCTION;
 import static gavel.core.bidding.Batches.FUNDS;
@@ -15,6 +14,7 @@ import static gavel.core.bidding.Batches.times;
 import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
 import gavel.core.message.LaneMessage;

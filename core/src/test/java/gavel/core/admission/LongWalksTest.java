@@ -1,17 +1,16 @@
 package gavel.core.admission;
 
-import gavel.core.bidding.Batches;
 import static gavel.core.admission.PendingWalks.TURN;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.PENNILESS;
 import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.all;
-import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.bidOn;
 import static gavel.core.bidding.Batches.first;
 import static gavel.core.bidding.Batches.slot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;

@@ -1,7 +1,5 @@
 package gavel.core.admission;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.slot;
@@ -9,7 +7,6 @@ import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Batches;
-import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
 import gavel.protocol.Money;
@@ -17,7 +14,6 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.LotHistory.Said;
-import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
@@ -31,7 +27,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The funds that a {@link Book} holds for bids with marks, in an auction of {@link Edition#V5}. */
 class MarksTest {
@@ -62,8 +59,7 @@ class MarksTest {
 
     @Test
     void itIsHeldAgainIfALateEntryShowsThatItTookOverNone() {
-        holdsWhatStands(
-                List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), byMark(2, 4, 7), seal(withdrawal(1, 2, 0))));
+        holdsWhatStands(List.of(seal(bid(1, 1, 7)), seal(bid(1, 3, 0)), byMark(2, 4, 7), seal(withdrawal(1, 2, 0))));
     }
 
     @Test
@@ -88,10 +84,13 @@ class MarksTest {
     void itHoldsEnoughWhicheverDoubtsAndConditionsCount() {
         List<Entries> pool = pool(false);
         IntStream.range(0, 40)
-                .forEach(i -> pool.add(seal(bid(1 + i % 3, 1 + i % 7, 1 + i % 2), new Scope.Conditional(Revision.FIRST_DATE + i % 7 / 2, i % 5 == 0))));
+                .forEach(i -> pool.add(seal(
+                        bid(1 + i % 3, 1 + i % 7, 1 + i % 2),
+                        new Scope.Conditional(Revision.FIRST_DATE + i % 7 / 2, i % 5 == 0))));
         IntStream.range(0, 30)
-                .forEach(i ->
-                        pool.add(seal((i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0)), new Scope.Conditional(Revision.FIRST_DATE + 2 + i % 4 / 2 * 2L, false))));
+                .forEach(i -> pool.add(seal(
+                        (i % 2 == 0 ? bid(1 + i % 3, 5 + i % 5, 0) : withdrawal(1 + i % 3, 5 + i % 5, 0)),
+                        new Scope.Conditional(Revision.FIRST_DATE + 2 + i % 4 / 2 * 2L, false))));
         for (int round = 0; round < 2_000; round++) {
             Collections.shuffle(pool, random);
             Book fresh = BookTest.emptyBook(round);
@@ -154,10 +153,7 @@ class MarksTest {
         Entries seen = seal(bid(1, 2, 0));
         Scope.Conditional condition = new Scope.Conditional(seen.revision(0), false);
 
-        holdsWhatStands(List.of(
-                seen,
-                seal(bid(1, 3, 0), condition),
-                seal(withdrawal(1, 4, 0), condition)));
+        holdsWhatStands(List.of(seen, seal(bid(1, 3, 0), condition), seal(withdrawal(1, 4, 0), condition)));
     }
 
     @Test

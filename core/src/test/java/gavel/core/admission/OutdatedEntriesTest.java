@@ -1,17 +1,11 @@
 package gavel.core.admission;
 
-import gavel.protocol.Money;
-import gavel.protocol.bid.Scope;
-import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Line;
-import gavel.protocol.bid.Sealer;
-import java.util.Random;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.ALL;
-import static gavel.core.bidding.Batches.EARLIER;
-import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.AUCTION;
+import static gavel.core.bidding.Batches.EARLIER;
 import static gavel.core.bidding.Batches.LANE;
+import static gavel.core.bidding.Batches.SEALER;
 import static gavel.core.bidding.Batches.affirmation;
 import static gavel.core.bidding.Batches.bid;
 import static gavel.core.bidding.Batches.countedChange;
@@ -22,7 +16,12 @@ import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
+import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchV1;
 import gavel.protocol.lane.CertificateBundle;
 import gavel.protocol.lane.LaneId;
@@ -31,6 +30,7 @@ import gavel.wire.Domain;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -128,7 +128,8 @@ class OutdatedEntriesTest {
     }
 
     private static Sealer.Value value(long revision, long depositCents) {
-        return Sealer.Value.bid(ACCOUNT, 0, Line.FIRST, new Revision(revision), MARK, new Money(1), new Money(depositCents));
+        return Sealer.Value.bid(
+                ACCOUNT, 0, Line.FIRST, new Revision(revision), MARK, new Money(1), new Money(depositCents));
     }
 
     private static Sealer.Value withdrawal(long revision) {

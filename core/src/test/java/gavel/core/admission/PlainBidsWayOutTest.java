@@ -1,11 +1,11 @@
 package gavel.core.admission;
 
-import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;

@@ -1,11 +1,9 @@
 package gavel.core.bidding;
 
-import gavel.protocol.legacy.EarlierSealer;
-import gavel.protocol.Edition;
-import java.util.function.Supplier;
 import gavel.core.TestCluster;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
@@ -24,6 +22,7 @@ import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.lane.Stamp;
 import gavel.protocol.lane.Tip;
 import gavel.protocol.lane.Votes;
+import gavel.protocol.legacy.EarlierSealer;
 import gavel.protocol.legacy.OldLayout;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Vote;
@@ -32,8 +31,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Entries, batches and votes of the {@link Bench}'s auction, as its bidders and peers would make them. Times are in ms. */
@@ -67,7 +66,8 @@ public final class Batches {
 
     public static Entries bid(Sealer.Bidder bidder, int lot, long depositCents) {
         return SEALER.seal(
-                List.of(Sealer.Value.onNewLine(bidder, lot, Revision.EARLIEST, new Money(1), new Money(depositCents), RANDOM)),
+                List.of(Sealer.Value.onNewLine(
+                        bidder, lot, Revision.EARLIEST, new Money(1), new Money(depositCents), RANDOM)),
                 RANDOM);
     }
 
@@ -136,13 +136,15 @@ public final class Batches {
 
     /** So many different bids with no deposit. */
     public static Entries bids(Sealer.Bidder bidder, int count) {
-        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, RANDOM);
+        Supplier<Sealer.Value> draft =
+                () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, RANDOM);
         return SEALER.seal(Stream.generate(draft).limit(count).toList(), RANDOM);
     }
 
     /** So many bids with no line and no date. */
     public static Entries plainBids(int count, long depositCents) {
-        Sealer.Value bid = Sealer.Value.bid(ACCOUNT, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, new Money(1), new Money(depositCents));
+        Sealer.Value bid = Sealer.Value.bid(
+                ACCOUNT, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, new Money(1), new Money(depositCents));
         return EARLIER.plain(Collections.nCopies(count, bid), RANDOM);
     }
 

@@ -1,7 +1,5 @@
 package gavel.core.bidding;
 
-import gavel.protocol.ledger.Command;
-import gavel.protocol.Edition;
 import static gavel.core.bidding.Batches.ACCOUNT;
 import static gavel.core.bidding.Batches.ALL;
 import static gavel.core.bidding.Batches.AUCTION;
@@ -28,6 +26,7 @@ import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.Sender;
+import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
@@ -41,6 +40,7 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Tip;
 import gavel.protocol.lane.Votes;
 import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -123,7 +123,8 @@ public final class Bench {
         return new Bench(host, 1, rules, Map.of(), List.of(LISTED));
     }
 
-    private Bench(ManualHost host, int boot, Edition rules, Map<Integer, LaneMemory> memories, List<Instruction> orders) {
+    private Bench(
+            ManualHost host, int boot, Edition rules, Map<Integer, LaneMemory> memories, List<Instruction> orders) {
         this.host = host;
         self = ALL.self(1, host);
         self.learnBoot(1, boot);
@@ -165,7 +166,11 @@ public final class Bench {
     /** The same, as if a release before 4.0.0 had listed the auction and run until now. */
     Bench upgraded(Map<Integer, LaneMemory> memories) {
         return new Bench(
-                host.afterCrash(), self.boots().of(1) + 1, auction.rules(), memories, List.of(new Instruction.ListAuctionV1(LISTED)));
+                host.afterCrash(),
+                self.boots().of(1) + 1,
+                auction.rules(),
+                memories,
+                List.of(new Instruction.ListAuctionV1(LISTED)));
     }
 
     /** The exchange's order reaches this validator's ledger. */

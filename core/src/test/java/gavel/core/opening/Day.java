@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -37,7 +36,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -179,14 +177,14 @@ final class Day {
     }
 
     private Entries withdrawal() {
-        Sealer.Value value =
-                Sealer.Value.withdrawal(bidder, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK);
+        Sealer.Value value = Sealer.Value.withdrawal(bidder, 0, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK);
         return new Sealer(cluster, id).seal(List.of(value), random);
     }
 
     private Entries bids(Digest auction, long... cents) {
         var drafts = LongStream.of(cents)
-                .mapToObj(amount -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(amount), Money.MAX, random))
+                .mapToObj(amount ->
+                        Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, new Money(amount), Money.MAX, random))
                 .toList();
         return new Sealer(cluster, auction).seal(drafts, random);
     }

@@ -1,8 +1,5 @@
 package gavel.core.opening;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Elements;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
@@ -108,8 +106,9 @@ class LateBarTest {
         List<StampedBatch> batches = new ArrayList<>();
         for (int i = 0; i < BATCHES; i++) {
             List<Sealer.Value> values = IntStream.range(0, BATCH)
-                .mapToObj(at -> Sealer.Value.onNewLine(at == 0 ? small : day.bidder, 0, Revision.EARLIEST, new Money(100 + at), Money.MAX, random))
-                .toList();
+                    .mapToObj(at -> Sealer.Value.onNewLine(
+                            at == 0 ? small : day.bidder, 0, Revision.EARLIEST, new Money(100 + at), Money.MAX, random))
+                    .toList();
             Entries bids = new Sealer(day.cluster, day.id).seal(values, random);
             var header = new BatchHeader(
                     day.id, 0, LANE, i + 1, i * BATCH, BATCH, Digest.ZERO, Digest.ZERO, BatchHeader.NO_AIM, List.of());

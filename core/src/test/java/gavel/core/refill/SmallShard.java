@@ -1,7 +1,5 @@
 package gavel.core.refill;
 
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.Agenda;
@@ -19,6 +17,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.StoredBatch;
 import gavel.protocol.ledger.Instruction;
@@ -26,7 +25,6 @@ import gavel.protocol.ledger.Order;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +33,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Six whole validators in memory, with a quorum of four, and an auction with many batches in each lane. */
@@ -124,8 +123,8 @@ final class SmallShard {
     }
 
     Entries bids(SigningKey key, long depositCents) {
-        Supplier<Sealer.Value> draft = () ->
-                Sealer.Value.onNewLine(new Sealer.Bidder(key, 0), 0, Revision.EARLIEST, new Money(1), new Money(depositCents), random);
+        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(
+                new Sealer.Bidder(key, 0), 0, Revision.EARLIEST, new Money(1), new Money(depositCents), random);
         return sealer.seal(Stream.generate(draft).limit(BIDS_PER_BATCH).toList(), random);
     }
 

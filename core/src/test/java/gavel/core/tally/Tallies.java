@@ -1,8 +1,5 @@
 package gavel.core.tally;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.ManualHost;
@@ -19,6 +16,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
@@ -261,7 +259,13 @@ final class Tallies {
     private void fill(Sealer sealer, int shard, List<Sealer.Bidder> bidders) {
         List<Sealer.Value> drafts = bidders.stream()
                 .flatMap(bidder -> IntStream.range(0, 40)
-                        .mapToObj(i -> Sealer.Value.onNewLine(bidder, i < 35 ? 0 : random.nextInt(LOTS), Revision.EARLIEST, new Money(random.nextInt(divisible ? 9 : 1_000_000)), new Money(1_000_000), random)))
+                        .mapToObj(i -> Sealer.Value.onNewLine(
+                                bidder,
+                                i < 35 ? 0 : random.nextInt(LOTS),
+                                Revision.EARLIEST,
+                                new Money(random.nextInt(divisible ? 9 : 1_000_000)),
+                                new Money(1_000_000),
+                                random)))
                 .toList();
         Entries entries = sealer.seal(drafts, random);
         BatchHeader header = new BatchHeader(

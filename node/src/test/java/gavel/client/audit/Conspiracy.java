@@ -4,9 +4,11 @@ import gavel.node.LocalRoster;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
 import gavel.protocol.log.BlockHeader;
 import gavel.protocol.log.Body;
+import gavel.protocol.log.Chain;
 import gavel.protocol.log.Commit;
 import gavel.protocol.log.History;
 import gavel.protocol.log.Phase;
@@ -22,6 +24,7 @@ import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A quorum that signs anything. */
@@ -56,6 +59,21 @@ record Conspiracy(LocalRoster roster, Cluster cluster) {
         List<Block> blocks = new ArrayList<>(real.blocks());
         blocks.set(blocks.size() - 1, commit(header, body));
         export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
+    }
+
+    /** Rewrites an export's log as if a quorum had changed its commands, and withheld the balances. */
+    void log(Export export, UnaryOperator<Command> change) {
+        History real = export.read(Export.LOG).getFirst();
+        Chain chain = new Chain(cluster);
+        real.base().ifPresent(base -> chain.restore(base.checkpoint(), Snapshot.of(real.pages())));
+        List<Block> blocks = new ArrayList<>();
+        for (Block block : real.blocks()) {
+            Body body = new Body(block.body().commands().stream().map(change).toList());
+            blocks.add(commit(chain.next(body, body.digest()).orElseThrow(), body));
+            chain.apply(blocks.getLast());
+        }
+        export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
+        export.write(Export.BALANCES, List.of());
     }
 
     Block commit(BlockHeader header, Body body) {

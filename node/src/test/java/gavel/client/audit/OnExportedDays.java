@@ -80,9 +80,13 @@ abstract class OnExportedDays {
     }
 
     static List<String> files() throws IOException {
-        try (Stream<Path> all = Files.walk(days.busy.folder())) {
+        return files(days.busy);
+    }
+
+    static List<String> files(Export export) throws IOException {
+        try (Stream<Path> all = Files.walk(export.folder())) {
             return all.filter(Files::isRegularFile)
-                    .map(file -> days.busy.folder().relativize(file).toString())
+                    .map(file -> export.folder().relativize(file).toString())
                     .sorted()
                     .toList();
         }

@@ -28,8 +28,6 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Snapshot;
 import gavel.protocol.log.Block;
-import gavel.protocol.log.Body;
-import gavel.protocol.log.Chain;
 import gavel.protocol.log.History;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.tally.Result;
@@ -159,20 +157,8 @@ public final class TwoDays {
         export.write(Export.LOG, List.of(new History(Optional.of(base), snapshot.pages(), blocks)));
     }
 
-    /** Rewrites an export's log as if a quorum had changed its commands, and withheld the balances. */
     void logFalsely(Export export, UnaryOperator<Command> change) {
-        History real = export.read(Export.LOG).getFirst();
-        Chain chain = new Chain(cluster);
-        real.base().ifPresent(base -> chain.restore(base.checkpoint(), Snapshot.of(real.pages())));
-        List<Block> blocks = new ArrayList<>();
-        for (Block block : real.blocks()) {
-            Body body = new Body(block.body().commands().stream().map(change).toList());
-            blocks.add(new Conspiracy(roster, cluster)
-                    .commit(chain.next(body, body.digest()).orElseThrow(), body));
-            chain.apply(blocks.getLast());
-        }
-        export.write(Export.LOG, List.of(new History(real.base(), real.pages(), blocks)));
-        export.write(Export.BALANCES, List.of());
+        new Conspiracy(roster, cluster).log(export, change);
     }
 
     public static List<Node> start(LocalRoster roster, Cluster cluster) throws IOException {

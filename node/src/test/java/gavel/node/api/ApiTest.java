@@ -1,7 +1,5 @@
 package gavel.node.api;
 
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +28,7 @@ import gavel.protocol.api.Pass;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.ReceiptHeader;
 import gavel.protocol.ledger.Instruction;
@@ -420,6 +419,7 @@ class ApiTest {
     }
 
     private static Sealer.Value draft(SigningKey key, long cents) {
-        return Sealer.Value.onNewLine(new Sealer.Bidder(key, 0), 1, Revision.EARLIEST, new Money(cents), new Money(500), RANDOM);
+        return Sealer.Value.onNewLine(
+                new Sealer.Bidder(key, 0), 1, Revision.EARLIEST, new Money(cents), new Money(500), RANDOM);
     }
 }

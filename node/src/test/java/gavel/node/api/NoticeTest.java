@@ -1,8 +1,5 @@
 package gavel.node.api;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.clock.Times;
@@ -11,6 +8,7 @@ import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
@@ -19,7 +17,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -60,8 +57,8 @@ class NoticeTest extends OnFourNodes {
     /** Sends new bids until one gets a receipt, since the listing may not have reached this validator yet. */
     private static HttpResponse<byte[]> acknowledged(HttpClient http, UnaryOperator<HttpRequest.Builder> headers)
             throws Exception {
-        Sealer.Value draft =
-                Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
+        Sealer.Value draft = Sealer.Value.onNewLine(
+                new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
         while (true) {
             Entries bid = new Sealer(cluster, auction).seal(List.of(draft), RANDOM);
             HttpRequest.Builder request = HttpRequest.newBuilder(PlainHttp.address(cluster, 1, Urls.entries(auction)))

@@ -1,8 +1,5 @@
 package gavel.node.api;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import gavel.client.Exchange;
 import gavel.client.Network;
 import gavel.client.clock.Times;
@@ -17,6 +14,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Urls;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import java.nio.file.Path;
@@ -52,7 +50,8 @@ class SlowNoticesTest {
                     "day", Times.nowNs() + Duration.ofHours(1).toNanos(), List.of(Listing.Lot.named("north")));
             exchange.list(listing, List.of(new Money(100))).join();
             Sealer sealer = new Sealer(cluster, listing.id(cluster));
-            var draft = Sealer.Value.onNewLine(new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
+            var draft = Sealer.Value.onNewLine(
+                    new Sealer.Bidder(ANNA, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, RANDOM);
             Links links = new Links(cluster, dialer, dialer.nextLoop(), 0, 1, () -> false, Times::nowNs);
             AtomicBoolean together = new AtomicBoolean();
 

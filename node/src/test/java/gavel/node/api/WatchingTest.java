@@ -1,8 +1,5 @@
 package gavel.node.api;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +23,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.wire.Digest;
@@ -40,12 +38,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,9 +179,13 @@ class WatchingTest {
         Sealer sealer = new Sealer(cluster, auction);
         Sealer.Bidder bidder = new Sealer.Bidder(anna, 0);
         Entries sound = sealer.seal(
-                Stream.generate(() -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random)).limit(3).toList(), random);
-        Entries onNoLot =
-                sealer.seal(List.of(Sealer.Value.onNewLine(bidder, 7, Revision.EARLIEST, Money.ZERO, Money.ZERO, random)), random);
+                Stream.generate(() ->
+                                Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random))
+                        .limit(3)
+                        .toList(),
+                random);
+        Entries onNoLot = sealer.seal(
+                List.of(Sealer.Value.onNewLine(bidder, 7, Revision.EARLIEST, Money.ZERO, Money.ZERO, random)), random);
         // A slow machine may turn some away, so the counts are compared with what the client was told.
         List<Answers.Answer> told = new ArrayList<>();
         await(

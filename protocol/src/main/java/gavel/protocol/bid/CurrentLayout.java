@@ -27,9 +27,6 @@ import java.util.Optional;
 final class CurrentLayout implements Layout {
     static final Layout INSTANCE = new CurrentLayout();
 
-    /** What a plain bid has in place of a line. */
-    static final Line NO_LINE = new Line(0, 0);
-
     private static final byte VERSION = 3;
     private static final byte BID = 1;
     private static final byte WITHDRAWAL = 2;
@@ -86,9 +83,7 @@ final class CurrentLayout implements Layout {
 
     /** Call it once the header has its kind. */
     static void putScope(byte[] bytes, int at, Scope scope) {
-        if (scope instanceof Scope.Conditional condition) {
-            putCondition(ByteBuffer.wrap(bytes).slice(at, U_AT), condition);
-        } else if (scope.equals(Scope.SWEEP)) {
+        if (scope.equals(Scope.SWEEP)) {
             bytes[at + KIND_AT] |= SWEEP;
         }
     }

@@ -7,15 +7,7 @@ public sealed interface Scope {
     Scope LINE = Fixed.LINE;
     Scope SWEEP = Fixed.SWEEP;
 
-    /**
-     * For a withdrawal with this revision and a mark. It ends the bid with that mark on whatever line, and no other bid. In an auction
-     * whose marks name no bids, it withdraws its line.
-     */
-    static Scope byMark(Revision revision) {
-        return new Conditional(revision.value() - 1, false);
-    }
-
-    /** Whether such an entry is a {@link #byMark withdrawal by mark}, if its auction's marks name bids. That never lapses. */
+    /** Whether such an entry is a withdrawal by mark, if its auction's marks end bids. That ends the bid with its mark on whatever line, and no other, and it never lapses. */
     static boolean isByMark(Scope scope, boolean isWithdrawal, long mark) {
         return isWithdrawal && mark != Entries.NO_MARK && scope instanceof Conditional;
     }
@@ -28,7 +20,7 @@ public sealed interface Scope {
     }
 
     /**
-     * A change of the bid that its sender saw at this revision. It lapses if that bid has since been withdrawn or swept, or
+     * Only auctions before {@link gavel.protocol.Edition#V6} take one: a change of the bid that its sender saw at this revision. It lapses if that bid has since been withdrawn or swept, or
      * has lost its line to one with another mark.
      *
      * @param isSuccessor whether it is about a new bid, given after a conditional withdrawal of that one. Then other conditional

@@ -1,6 +1,5 @@
 package gavel.protocol.bid;
 
-import java.util.function.Consumer;
 import gavel.crypto.group.Element;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.Signature;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -39,14 +39,6 @@ public record Sealer(Cluster cluster, Digest auction) {
 
         public Bidder(SigningKey key, int shard) {
             this(key, shard, key);
-        }
-    }
-
-    /** A plain bid before it is sealed. With a change, it replaces one. */
-    public record Draft(Bidder bidder, int lot, Money amount, Money deposit, Optional<Change> change) {
-        @Override
-        public String toString() {
-            return "a bid on lot " + lot;
         }
     }
 
@@ -70,6 +62,10 @@ public record Sealer(Cluster cluster, Digest auction) {
         public Value {
             if (megawatts < 0 || (megawatts > 0 && amount.isEmpty())) {
                 throw new IllegalArgumentException("only a bid has a quantity, which cannot be negative");
+            }
+            if (scope instanceof Scope.Conditional) {
+                throw new IllegalArgumentException(
+                        "new listings take no conditional entry: read the bid first, and then set or withdraw its line");
             }
         }
 
@@ -269,43 +265,6 @@ public record Sealer(Cluster cluster, Digest auction) {
             bidKeys.set(bid, keys.get(i).map(k -> entries.bidKey(auction, bid, k)));
         }
         return bidKeys;
-    }
-
-    /** Seals and signs plain bids, which are write-only. Many cost far less each. {@code random} must be secure. */
-    public Entries bids(List<Draft> drafts, RandomGenerator random) {
-        ByteBuffer out = ByteBuffer.allocate(drafts.size() * Entries.SIZE);
-        List<Unsealed> bids = new ArrayList<>();
-        for (Draft draft : drafts) {
-            int at = bids.size() * Entries.SIZE;
-            CurrentLayout.putHeader(
-                    out.position(at),
-                    false,
-                    draft.lot(),
-                    draft.change().map(change -> change.dated().value()).orElse(0L),
-                    draft.bidder().key().verifyingKey(),
-                    draft.deposit(),
-                    draft.change().map(Change::line).orElse(CurrentLayout.NO_LINE),
-                    Entries.NO_MARK);
-            bids.add(unsealed(
-                    out.array(), at, draft.bidder(), new Content(draft.amount().cents(), 0), true, random));
-        }
-        putCiphertexts(out.array(), bids, random);
-        return sign(out.array(), drafts.stream().map(Draft::bidder).toList());
-    }
-
-    /** Withdraws a plain bid, which is on {@code lot}, with its earlier replacements. */
-    public Entries withdrawal(Bidder bidder, int lot, Change change) {
-        ByteBuffer out = ByteBuffer.allocate(Entries.SIZE);
-        CurrentLayout.putHeader(
-                out,
-                true,
-                lot,
-                change.dated().value(),
-                bidder.key().verifyingKey(),
-                Money.ZERO,
-                change.line(),
-                Entries.NO_MARK);
-        return sign(out.array(), List.of(bidder));
     }
 
     /** Seals one reserve for each lot, in the listing's order. */

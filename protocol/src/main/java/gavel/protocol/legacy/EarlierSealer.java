@@ -30,7 +30,8 @@ public record EarlierSealer(Sealer sealer) {
 
     /** In a listing whose marks end bids, it ends the one with its mark on whatever line, and no other. */
     public Entries byMark(Sealer.Value withdrawal, RandomGenerator random) {
-        return conditional(withdrawal, new Scope.Conditional(withdrawal.revision().value() - 1, false), random);
+        return conditional(
+                withdrawal, new Scope.Conditional(withdrawal.revision().value() - 1, false), random);
     }
 
     public Prepared prepare(

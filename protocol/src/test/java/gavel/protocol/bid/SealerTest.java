@@ -1,6 +1,5 @@
 package gavel.protocol.bid;
 
-import gavel.protocol.legacy.EarlierSealer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -11,6 +10,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.legacy.EarlierSealer;
 import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +51,13 @@ class SealerTest {
         assertThat(sealer.readBack(anna.key(), entries)).containsExactly(190, NONE, NONE, 0, NONE, NONE);
         assertThat(sealer.readBack(bert.key(), entries)).containsExactly(NONE, NONE, 50, NONE, NONE, NONE);
         assertThat(new Sealer(cluster, TUESDAY).readBack(anna.key(), entries)).containsOnly(NONE);
+    }
+
+    @Test
+    void aConditionalValueIsRefusedWithWhatToDo() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> bid(anna, 190).with(new Scope.Conditional(0, false)))
+                .withMessageContaining("set or withdraw its line");
     }
 
     /** With one u, the shares of either would open the other, though it was refused or is for a later auction. */

@@ -144,7 +144,7 @@ class LineVectorsTest {
                         sealed(2, Line.FIRST, now, "", Optional.of(AMOUNT), false),
                         sealed(2, named.line(), now, "süd/7", Optional.of(AMOUNT), false),
                         sealed(0, Line.numbered(300), new Revision(Revision.MOST), "a", Optional.of(Money.MAX), false),
-                        sealed(1, Line.FIRST, new Revision(Revision.LEAST), "a", Optional.of(AMOUNT), true),
+                        sealed(1, Line.FIRST, Revision.EARLIEST, "a", Optional.of(AMOUNT), true),
                         sealed(2, named.line(), now.above(now.value()), "süd/7", Optional.empty(), false)),
                 linked(now, named.line()),
                 set(now),

@@ -1,6 +1,5 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.Edition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.crypto.dkg.Ceremony;
@@ -8,6 +7,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
@@ -153,7 +153,8 @@ final class MadeUpDay {
                         new Digest(i, 0, 0, 0),
                         Collections.nCopies(shards, new Roster.Endpoint("localhost", 1, 2))))
                 .toList();
-        Roster roster = new Roster("test", 1, 2, shards, keys.getFirst().verifyingKey(), members).under(release == Release.V6 ? Edition.V6 : Edition.V5);
+        Roster roster = new Roster("test", 1, 2, shards, keys.getFirst().verifyingKey(), members)
+                .under(release == Release.V6 ? Edition.V6 : Edition.V5);
         cluster = new Cluster(
                 roster,
                 Ceremony.runInMemory(roster.id(), 2, keys, random).getFirst().key());

@@ -16,8 +16,9 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
-import gavel.protocol.bid.Change;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.file.ClusterFile;
 import gavel.protocol.file.FileFormat;
@@ -26,6 +27,7 @@ import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.lane.ReceiptHeader;
+import gavel.protocol.legacy.EarlierSealer;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
@@ -72,15 +74,8 @@ public class WireVectorsTest {
             List<Status> statuses,
             List<Case> malformedListings) {}
 
-    /** A withdrawal has no amount. {@code random} is the bytes that r and s are drawn from. */
-    record Sealed(
-            int lot,
-            Optional<Money> amount,
-            Money deposit,
-            Optional<Change> change,
-            byte[] random,
-            Digest slot,
-            byte[] entry) {}
+    /** A withdrawal has no amount. */
+    record Sealed(int lot, Optional<Money> amount, Money deposit, Digest slot, byte[] entry) {}
 
     record Case(String name, boolean valid, byte[] bytes) {}
 
@@ -102,10 +97,8 @@ public class WireVectorsTest {
     private final Digest auction = listing.id(cluster);
     private final Sealer sealer = new Sealer(cluster, auction);
     private final Sealer.Bidder bidder = new Sealer.Bidder(key(ACCOUNT), cluster.shardOf(ACCOUNT));
-    private final Sealed first = bid(2, new Money(184_050), Optional.empty());
-    private final Change dated = Change.first(first.slot()).at(CLOSE_NS - 1_000_000);
-    private final List<Sealed> entries =
-            List.of(first, bid(2, Money.MAX, Optional.of(dated)), withdrawal(dated.next()));
+    private final Sealed first = plain(new Money(184_050));
+    private final List<Sealed> entries = List.of(first, change(Optional.of(Money.MAX), 2), change(Optional.empty(), 1));
 
     @Test
     void theCommittedVectorsAreWhatThisCodeMakes() throws IOException {
@@ -264,20 +257,27 @@ public class WireVectorsTest {
         return Page.leaf(Page.digest(Wire.encode(page)), amounts, Optional.empty());
     }
 
-    private Sealed bid(int lot, Money amount, Optional<Change> change) {
-        byte[] random = new byte[128];
-        new Random(amount.cents()).nextBytes(random);
-        Sealer.Draft draft = new Sealer.Draft(bidder, lot, amount, DEPOSIT, change);
-        return sealed(sealer.bids(List.of(draft), new Random(amount.cents())), Optional.of(amount), change, random);
+    /** As an auction of an earlier release may hold it. */
+    private Sealed plain(Money amount) {
+        Sealer.Value bid = Sealer.Value.bid(bidder, 2, Line.FIRST, Revision.EARLIEST, Entries.NO_MARK, amount, DEPOSIT);
+        return sealed(new EarlierSealer(sealer).plain(List.of(bid), new Random(1)), bid);
     }
 
-    private Sealed withdrawal(Change made) {
-        return sealed(sealer.withdrawal(bidder, 2, made), Optional.empty(), Optional.of(made), new byte[0]);
+    private Sealed change(Optional<Money> amount, int msBeforeTheClose) {
+        Sealer.Value value = new Sealer.Value(
+                bidder,
+                2,
+                Line.startOf(first.slot()),
+                Revision.at(CLOSE_NS - msBeforeTheClose * 1_000_000L),
+                Entries.NO_MARK,
+                amount,
+                amount.isPresent() ? DEPOSIT : Money.ZERO);
+        return sealed(sealer.seal(List.of(value), new Random(msBeforeTheClose)), value);
     }
 
-    private Sealed sealed(Entries entry, Optional<Money> amount, Optional<Change> change, byte[] random) {
-        Digest slot = entry.slot(auction, bidder.shard(), 0);
-        return new Sealed(entry.lot(0), amount, new Money(entry.depositCents(0)), change, random, slot, entry.bytes());
+    private Sealed sealed(Entries entry, Sealer.Value value) {
+        return new Sealed(
+                value.lot(), value.amount(), value.deposit(), entry.slot(auction, bidder.shard(), 0), entry.bytes());
     }
 
     private Certificate certificate(int shard, Digest statement, int... validators) {

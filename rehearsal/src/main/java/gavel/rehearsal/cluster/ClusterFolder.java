@@ -4,6 +4,7 @@ import gavel.core.host.Peer;
 import gavel.crypto.sign.SigningKey;
 import gavel.node.keys.KeyFolder;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.Roster.Endpoint;
 import gavel.protocol.file.ClusterFile;
@@ -49,6 +50,12 @@ public record ClusterFolder(Path dir) {
                 cluster().quorum(),
                 shards,
                 addresses);
+    }
+
+    /** Call it before the ceremony. */
+    public ClusterFolder under(Edition rules) {
+        ClusterFile.ROSTER.write(rosterFile(), roster().under(rules));
+        return this;
     }
 
     /** Has every administrator accept a handover to that cluster. */

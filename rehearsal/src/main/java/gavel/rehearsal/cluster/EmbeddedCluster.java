@@ -39,7 +39,17 @@ public final class EmbeddedCluster implements AutoCloseable {
             SocketWatcher sockets,
             BiPredicate<Integer, Incoming> requests)
             throws IOException, InterruptedException, ExecutionException {
-        folder = ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback());
+        this(ClusterFolder.create(dir, validators, threshold, 1, Addresses.loopback()), wrap, sockets, requests);
+    }
+
+    /** The same in a folder that has its roster, with one shard, and has had no ceremony. */
+    public EmbeddedCluster(
+            ClusterFolder folder,
+            UnaryOperator<Host> wrap,
+            SocketWatcher sockets,
+            BiPredicate<Integer, Incoming> requests)
+            throws IOException, InterruptedException, ExecutionException {
+        this.folder = folder;
         for (NodeConfig config : holdCeremony(folder)) {
             int validator = nodes.size() + 1;
             nodes.add(Node.start(config, wrap, (_, _) -> true, sockets, request -> requests.test(validator, request)));

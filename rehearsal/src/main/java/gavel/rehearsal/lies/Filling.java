@@ -1,14 +1,12 @@
 package gavel.rehearsal.lies;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -18,12 +16,13 @@ import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +109,8 @@ final class Filling implements Deceit {
     private Entries junk(Digest auction) {
         Sealer.Bidder nobody =
                 new Sealer.Bidder(forger.identity(), forger.peer().shard());
-        Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(nobody, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, forger.random());
+        Supplier<Sealer.Value> draft =
+                () -> Sealer.Value.onNewLine(nobody, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, forger.random());
         return new Sealer(forger.cluster(), auction)
                 .seal(Stream.generate(draft).limit(ENTRIES_IN_A_BATCH).toList(), forger.random());
     }

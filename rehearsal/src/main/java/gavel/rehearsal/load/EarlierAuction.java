@@ -1,8 +1,5 @@
 package gavel.rehearsal.load;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import gavel.client.Client;
 import gavel.client.Futures;
 import gavel.client.clock.Times;
@@ -10,16 +7,17 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.rehearsal.workload.LotRow;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A small auction before the day, so that there are shares to read during it. Nothing is sold, and no money moves. */
 public final class EarlierAuction {
@@ -46,8 +44,10 @@ public final class EarlierAuction {
         SecureRandom random = new SecureRandom();
         byShard.forEach((shard, bidder) -> {
             var bidding = client.bidding(auction, listing.closeNs(), shard);
-            Supplier<Sealer.Value> draft = () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
-            var _ = bidding.send(bidding.sealer().seal(Stream.generate(draft).limit(BIDS_IN_A_SHARD).toList(), random));
+            Supplier<Sealer.Value> draft =
+                    () -> Sealer.Value.onNewLine(bidder, 0, Revision.EARLIEST, Money.ZERO, Money.ZERO, random);
+            var _ = bidding.send(bidding.sealer()
+                    .seal(Stream.generate(draft).limit(BIDS_IN_A_SHARD).toList(), random));
         });
         Futures.await(client.reader().result(auction));
     }

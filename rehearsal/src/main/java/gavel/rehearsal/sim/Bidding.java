@@ -1,6 +1,5 @@
 package gavel.rehearsal.sim;
 
-import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
@@ -10,6 +9,7 @@ import gavel.core.Validator;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;

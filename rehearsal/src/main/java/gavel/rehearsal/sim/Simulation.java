@@ -213,7 +213,8 @@ public final class Simulation {
             Sale sale = market.roughSale(
                     "auction-" + (witness.auctions().size() + 1),
                     closeNs,
-                    first ? dice.between(100, 140) : dice.between(6, 40), witness.rules());
+                    first ? dice.between(100, 140) : dice.between(6, 40),
+                    witness.rules());
             agenda.tell(() -> sale + " has " + sale.bids().size() + " entries and closes at " + closeNs / 1e9);
             exchange.list(first ? startNs : startNs + dice.nextLong(SECOND), sale);
             AuctionWatch auction = witness.watch(sale);

@@ -1,8 +1,5 @@
 package gavel.rehearsal.years;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -13,6 +10,7 @@ import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
@@ -87,9 +85,14 @@ final class Trading {
     private List<CompletableFuture<Fate>> bid(Bidding bidding, Cluster cluster, int shard) {
         List<Sealer.Value> drafts = IntStream.range(0, bids)
                 .filter(bid -> cluster.shardOf(name(bid % ACCOUNTS)) == shard)
-                .mapToObj(bid -> Sealer.Value.onNewLine(new Sealer.Bidder(keys.get(bid % ACCOUNTS), shard), bid % LOTS, Revision.EARLIEST, new Money(bid + 1),
-// The last few exceed it, so that rows differ in status.
-new Money(bids * 99L / 100), random))
+                .mapToObj(bid -> Sealer.Value.onNewLine(
+                        new Sealer.Bidder(keys.get(bid % ACCOUNTS), shard),
+                        bid % LOTS,
+                        Revision.EARLIEST,
+                        new Money(bid + 1),
+                        // The last few exceed it, so that rows differ in status.
+                        new Money(bids * 99L / 100),
+                        random))
                 .toList();
         return drafts.isEmpty() ? List.of() : bidding.send(bidding.sealer().seal(drafts, random));
     }

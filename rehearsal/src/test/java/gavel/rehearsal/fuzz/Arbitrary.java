@@ -1,10 +1,10 @@
 package gavel.rehearsal.fuzz;
 
-import gavel.protocol.Edition;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.tdh2.SealedScalar;
 import gavel.crypto.tdh2.ThresholdKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Instruction;

@@ -23,7 +23,6 @@ import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_ARE_REVEALED;
 import static gavel.rehearsal.sim.check.Invariant.RECEIPTS_COME_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
-import static gavel.rehearsal.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.rehearsal.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.rehearsal.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.rehearsal.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;

@@ -1,6 +1,5 @@
 package gavel.rehearsal.sim;
 
-import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -11,6 +10,7 @@ import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Link;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.LaneId;
@@ -120,7 +120,8 @@ enum Scene {
             default -> plot(Map.of());
         };
         Size size = switch (this) {
-            case REOPENED, RETIRED_FORMS, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND -> new Size(4, 3, 1);
+            case REOPENED, RETIRED_FORMS, FORGOTTEN_CLAIMS, FALSE_WITNESSES, FALSE_VOUCHERS, BAD_BLIND ->
+                new Size(4, 3, 1);
             case CLOCK_SET_BACK -> FIVE;
             default -> plot.lies().isEmpty() ? new Size(3, 2, 1) : FIVE;
         };
@@ -132,7 +133,8 @@ enum Scene {
 
     private void act(Stage stage) {
         switch (this) {
-            case ROUGH_MARKET, ROUGH_BOOKS, ROUGH_MARKS, RETIRED_FORMS -> IntStream.of(200, 200).forEach(stage::listRough);
+            case ROUGH_MARKET, ROUGH_BOOKS, ROUGH_MARKS, RETIRED_FORMS ->
+                IntStream.of(200, 200).forEach(stage::listRough);
             case REOPENED -> {
                 stage.listRough(140);
                 stage.reopenAll();

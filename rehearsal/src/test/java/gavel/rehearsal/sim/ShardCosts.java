@@ -1,7 +1,5 @@
 package gavel.rehearsal.sim;
 
-import java.util.function.Supplier;
-import gavel.protocol.bid.Revision;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -18,6 +16,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
@@ -243,7 +242,8 @@ final class ShardCosts implements Machine.Operator {
     private void bid(Sealer sealer, Sealer.Bidder bidder, int lots) {
         Entries entries = sealer.seal(
                 IntStream.range(0, lots)
-                        .mapToObj(lot -> Sealer.Value.onNewLine(bidder, lot, Revision.EARLIEST, Money.ZERO, Money.ZERO, dice))
+                        .mapToObj(lot ->
+                                Sealer.Value.onNewLine(bidder, lot, Revision.EARLIEST, Money.ZERO, Money.ZERO, dice))
                         .toList(),
                 dice);
         for (int lot = 0; lot < lots; lot++) {

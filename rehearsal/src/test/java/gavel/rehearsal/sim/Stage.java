@@ -1,12 +1,12 @@
 package gavel.rehearsal.sim;
 
-import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
 import gavel.core.message.LaneMessage;
 import gavel.core.message.Message;
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import gavel.protocol.lane.BatchHeader;
@@ -83,8 +83,8 @@ final class Stage {
 
     /** Lists an auction with every kind of entry, which its clients send as on any day. */
     AuctionWatch listRough(int entries) {
-        AuctionWatch auction =
-                list(market.roughSale("rough-" + witness.auctions().size(), agenda.nowNs() + 3 * SECOND, entries, witness.rules()));
+        AuctionWatch auction = list(market.roughSale(
+                "rough-" + witness.auctions().size(), agenda.nowNs() + 3 * SECOND, entries, witness.rules()));
         bidding.rush(witness.rules());
         return auction;
     }

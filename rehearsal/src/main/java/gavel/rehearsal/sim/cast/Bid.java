@@ -1,11 +1,11 @@
 package gavel.rehearsal.sim.cast;
 
-import gavel.protocol.bid.Scope;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Scope;
 import gavel.wire.Digest;
 import java.nio.ByteBuffer;
 

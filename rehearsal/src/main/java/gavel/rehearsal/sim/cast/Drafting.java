@@ -1,11 +1,10 @@
 package gavel.rehearsal.sim.cast;
 
-import gavel.protocol.legacy.EarlierSealer;
-import gavel.protocol.Edition;
 import static gavel.rehearsal.sim.check.Invariant.NO_MASK_SERVES_TWICE;
 
 import gavel.crypto.group.Element;
 import gavel.crypto.tdh2.Ciphertext;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Amounts;
@@ -18,8 +17,8 @@ import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.bid.Sealer.Bidder;
-import gavel.protocol.bid.Sealer.Draft;
 import gavel.protocol.bid.Sealer.Value;
+import gavel.protocol.legacy.EarlierSealer;
 import gavel.rehearsal.lies.HandSealer;
 import gavel.rehearsal.sim.world.Dice;
 import java.util.ArrayList;
@@ -80,18 +79,24 @@ final class Drafting {
         int lot = dice.chance(0.95) ? old.entry().lot(0) : lot();
         Revision revision = old.revision() > 0 ? new Revision(old.revision() + dice.between(-1, 2)) : revision();
         int kind = dice.nextInt(4);
-        Optional<Scope.Conditional> condition = Optional.of(conditionBelow(revision)).filter(_ -> !rules.has(Edition.V6) && count() % 3 == 0);
+        Optional<Scope.Conditional> condition =
+                Optional.of(conditionBelow(revision)).filter(_ -> !rules.has(Edition.V6) && count() % 3 == 0);
         Line line = nextLine(old);
         long mark = nextMark(old);
         if (kind == 0) {
-            add(Value.withdrawal(bidder, lot, line, revision, mark).with(count() % 3 == 1 ? Scope.SWEEP : Scope.LINE), condition, 0);
+            add(
+                    Value.withdrawal(bidder, lot, line, revision, mark)
+                            .with(count() % 3 == 1 ? Scope.SWEEP : Scope.LINE),
+                    condition,
+                    0);
         } else {
             boolean unchanged = kind > 1 && old.cents() != Amounts.UNOPENABLE;
             Money amount = unchanged ? new Money(old.cents()) : price();
             Money deposit =
                     unchanged && dice.chance(0.8) ? new Money(old.entry().depositCents(0)) : deposit();
             add(
-                    Value.bid(bidder, lot, line, revision, mark, amount, deposit), condition,
+                    Value.bid(bidder, lot, line, revision, mark, amount, deposit),
+                    condition,
                     unchanged
                             ? market.capacity()
                                     .mostlyKeep(old.megawatts(), listing.lots().get(lot))
@@ -195,7 +200,8 @@ final class Drafting {
                     case 0 -> add(bidder, hand.inOldLayout(old.entry()), false, Amounts.UNOPENABLE, 0, old.line(), 0);
                     case 1 -> addPlain(value);
                     case 2 -> add(value, Optional.of(conditionBelow(value.revision())), quantity(value.lot()));
-                    default -> add(Value.bid(bidder, value.lot(), value.line(), UNDATED, value.mark(), price(), deposit()));
+                    default ->
+                        add(Value.bid(bidder, value.lot(), value.line(), UNDATED, value.mark(), price(), deposit()));
                 }
             }
             default -> add(value, hand.unopenable(seal(value)), true);
@@ -255,7 +261,12 @@ final class Drafting {
         Money amount = price();
         KeySecrets secrets = new KeySecrets(bidder.key(), sealer.auction());
         String reference = dice.chance(0.3) ? "order-" + count() : "";
-        Line line = dice.chance(0.4) ? secrets.namedLine(listing.name(), listing.lots().get(lot).name(), reference.isEmpty() ? "step-" + count() : reference) : Line.FIRST;
+        Line line = dice.chance(0.4)
+                ? secrets.namedLine(
+                        listing.name(),
+                        listing.lots().get(lot).name(),
+                        reference.isEmpty() ? "step-" + count() : reference)
+                : Line.FIRST;
         return Value.bid(bidder, lot, line, revision(), secrets.mark(lot, reference), amount, deposit());
     }
 
@@ -310,8 +321,7 @@ final class Drafting {
         boolean writeOnly = dice.chance(0.1);
         long seed = dice.nextLong();
         // One twin is signed now, for dishonest bidders to copy, and the other when it is sent.
-        Supplier<List<Prepared>> twin =
-                () -> prepare(value.withMegawatts(megawatts), condition, writeOnly, seed);
+        Supplier<List<Prepared>> twin = () -> prepare(value.withMegawatts(megawatts), condition, writeOnly, seed);
         long cents = value.amount().map(Money::cents).orElse(Amounts.UNOPENABLE);
         add(
                 value.bidder(),

@@ -1,9 +1,9 @@
 package gavel.rehearsal.sim.cast;
 
-import gavel.protocol.Edition;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Linker;

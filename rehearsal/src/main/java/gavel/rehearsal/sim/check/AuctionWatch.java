@@ -253,7 +253,8 @@ public final class AuctionWatch {
                 Bid bid = byLeaf.get(batch.entries().leaf(i));
                 REVEALED_WAS_CERTIFIED_IN_TIME.require(bid != null, () -> sale + " has an entry that nobody sent");
                 RETIRED_FORMS_STAY_OUT.require(
-                        !Objects.requireNonNull(bid).isRetired(rules()), () -> bid + " has a retired form, and is in the cut");
+                        !Objects.requireNonNull(bid).isRetired(rules()),
+                        () -> bid + " has a retired form, and is in the cut");
                 links.add(batch.header().first() + i, new Copy(bid, batch.rank(i)));
             }
         }
