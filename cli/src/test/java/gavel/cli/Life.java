@@ -114,7 +114,7 @@ final class Life {
         boolean clearSky = faults.isEmpty() && isOpen(bid);
         Ran ran = run(folder, faults, command, bid);
         boolean foundNone =
-                withdraws && ran.exit() == Exit.FAILED.code() && ran.out().contains("No bid of yours");
+                withdraws && ran.exit() == Exit.FAILED.code() && ran.out().contains("found no bid");
         if (!isOpen(bid)) {
             expect(ran.exit() != Exit.OK.code() && !mayHaveStored(ran), "A cancelled listing refuses everything");
         } else if (ran.exit() == Exit.OK.code() || foundNone) {

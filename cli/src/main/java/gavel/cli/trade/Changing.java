@@ -112,10 +112,8 @@ abstract class Changing extends Sending {
         }
     }
 
-    static String noBid(Outcome.Row row) {
-        Plan.Step step = row.step();
-        return "No bid of yours shows on %s%s."
-                .formatted(step.line().isEmpty() ? "" : "line " + step.line() + " of ", step.lot());
+    private static String noBid(Outcome.Row row) {
+        return "The withdrawal on " + row.step().lot() + " found no bid.";
     }
 
     @Command(
@@ -208,7 +206,6 @@ abstract class Changing extends Sending {
         @Override
         void reportMany(Outcome outcome) {
             List<Outcome.Row> rows = outcome.rows();
-            rows.stream().filter(row -> row.bid().isEmpty()).forEach(row -> note(noBid(row)));
             String summary = opening(outcome)
                     + "In %s, %d of %s withdrawn."
                             .formatted(

@@ -6,10 +6,12 @@ import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.clock.Moment;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
+import gavel.client.trader.NotSent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Outcome.Verdict;
@@ -19,6 +21,7 @@ import gavel.client.trader.Trader;
 import gavel.protocol.Listing;
 import gavel.sheet.Mistakes;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -66,16 +69,13 @@ abstract class Sending extends TraderAction {
     @Override
     protected final Exit run(Client client, Trader trader) {
         // A large file takes about as long to read as the cluster does.
-        CompletableFuture<Bids> found = CompletableFuture.supplyAsync(
-                () -> {
-                    Bids meant = trader.bids(which.meant(client, trader));
-                    meant.getReadyForOne();
-                    return meant;
-                },
-                Thread::startVirtualThread);
+        CompletableFuture<Bids> found =
+                CompletableFuture.supplyAsync(() -> find(client, trader), Thread::startVirtualThread);
         Request request = read == null ? request(trader) : read;
         read = request;
-        Bids bids = Futures.join(found);
+        Iterator<CompletableFuture<Bids>> first = List.of(found).iterator();
+        Bids bids = NotSent.retrying(
+                Futures.PATIENCE, () -> first.hasNext() ? Futures.join(first.next()) : find(client, trader));
 
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
@@ -86,6 +86,16 @@ abstract class Sending extends TraderAction {
         listing = trader.bids(outcome.auction()).listing();
         report(client, outcome);
         return finish(outcome);
+    }
+
+    private Bids find(Client client, Trader trader) {
+        try {
+            Bids meant = trader.bids(which.meant(client, trader));
+            meant.getReadyForOne();
+            return meant;
+        } catch (ClusterException e) {
+            throw e.isRefusal() ? e : new NotSent(e);
+        }
     }
 
     private static Failure explained(NothingSent refusal) {
@@ -119,12 +129,14 @@ abstract class Sending extends TraderAction {
 
     /** Opens a report that is no success, whose bids may still read "acknowledged". */
     static String opening(Outcome outcome) {
-        List<Outcome.Row> amiss =
-                outcome.rows().stream().filter(Outcome.Row::isAmiss).toList();
-        if (outcome.conclusion() == Outcome.Conclusion.UNCONFIRMED) {
-            return "Not confirmed. ";
-        }
-        return amiss.isEmpty() ? "" : amiss.size() < outcome.rows().size() ? "Not all done. " : "Not done. ";
+        long undone = outcome.rows().stream()
+                .filter(row -> row.isAmiss() || row.bid().isEmpty())
+                .count();
+        return switch (outcome.conclusion()) {
+            case CONFIRMED -> "";
+            case UNCONFIRMED -> "Not confirmed. ";
+            case NEEDS_ATTENTION -> undone == 0 ? "" : undone < outcome.rows().size() ? "Not all done. " : "Not done. ";
+        };
     }
 
     final void printOne(Outcome outcome) {

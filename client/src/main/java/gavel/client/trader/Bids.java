@@ -28,8 +28,6 @@ public final class Bids {
     /** Evidence of a bid. It has a doubt if no quorum could say that the bid has no later change. */
     public record Proof(Evidence evidence, Optional<String> doubt) {}
 
-    private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
-
     private final OwnAuction auction;
     private final Trader trader;
 
@@ -67,36 +65,12 @@ public final class Bids {
     /** The same, but it tries only so long for a quorum, and stops waiting for receipts once none has come for so long. Sending goes on behind it. */
     public Outcome send(Request request, Consent consent, Progress progress, Duration patience) {
         Moment given = trader.given();
-        long endNs = System.nanoTime() + patience.toNanos();
-        Supplier<Outcome> once = () -> send(request, consent, progress, patience, () -> given);
-        try {
-            return once.get();
-        } catch (NotSent first) {
-            return tryAgain(once, first, endNs);
-        }
+        return NotSent.retrying(patience, () -> send(request, consent, progress, patience, () -> given));
     }
 
     /** The same for a request that another program has given. It makes one try, so that the caller decides how long to wait. */
     public Outcome send(Request request, Consent consent, Progress progress, Caller caller) {
         return send(request, consent, progress, Futures.PATIENCE, caller);
-    }
-
-    private static Outcome tryAgain(Supplier<Outcome> once, NotSent first, long endNs) {
-        while (true) {
-            try {
-                Thread.sleep(BETWEEN_TRIES);
-                if (System.nanoTime() - endNs > 0) {
-                    break;
-                }
-                return once.get();
-            } catch (NotSent _) {
-                // The first says best what is wrong, since this one may only have been interrupted.
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                break;
-            }
-        }
-        throw first;
     }
 
     private Outcome send(Request request, Consent consent, Progress progress, Duration patience, Caller caller) {

@@ -11,10 +11,12 @@ import java.util.Optional;
 
 /** Finds what proves a bid's latest change in a listing, and never passes off an earlier one's receipt for it. */
 record Proofs(View view) {
+    /** A lot or a reference comes first, though it is also the start of another entry's slot. */
     Optional<Word> bySlot(String which) {
-        Collection<Word> fitting = new Finder(view).withSlot(which);
+        Finder finder = new Finder(view);
+        Collection<Word> fitting = finder.withSlot(which);
         return fitting.stream()
-                .filter(_ -> fitting.size() == 1)
+                .filter(_ -> fitting.size() == 1 && finder.lines(BidName.of(which)).isEmpty())
                 .findFirst()
                 .or(() -> view.present().sets().commits().stream()
                         .filter(commit -> commit.slot.toString().equalsIgnoreCase(which))
@@ -41,9 +43,11 @@ record Proofs(View view) {
     }
 
     private List<Word> line(BidName name, Survey.Reading reading) {
-        List<LineView> lines = new Finder(view).lines(name);
-        if (lines.size() > 1) {
-            throw new IllegalArgumentException(name.ambiguity(lines.size()));
+        Finder finder = new Finder(view);
+        List<LineView> lines = finder.lines(name);
+        if (lines.size() > 1 || finder.unclear(name).isPresent()) {
+            throw new IllegalArgumentException(
+                    "several bids have %s: name one by its slot, which 'gavel bid list' shows".formatted(name.describe()));
         }
         List<Word> all = lines.stream()
                 .flatMap(line -> line.all().stream())
