@@ -15,7 +15,10 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
+import gavel.client.trader.BookNotSet;
+import gavel.client.trader.Wish;
 import gavel.protocol.Money;
+import gavel.protocol.api.AuctionInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +101,28 @@ class ChangedTermsTest {
                     .as(player::story)
                     .containsExactly("south 100");
         }
+    }
+
+    @Test
+    void norDoesABookWhoseRowsHaveArrived() {
+        Player player = withABid("peat");
+        Wish row = Wish.of("south", new Money(30_100), Optional.empty(), "");
+        AuctionInfo first = player.auction();
+        Progress beforeItsCommit = (done, total) -> {
+            if (done == total && player.auction().id().equals(first.id())) {
+                player.postpone("lot,reserve,deposit,highest\nsouth,1,500,300");
+            }
+        };
+
+        try {
+            assertThat(bids(player).set(List.of(row), Consent.NONE, beforeItsCommit).conclusion())
+                    .isEqualTo(Outcome.Conclusion.NEEDS_ATTENTION);
+        } catch (BookNotSet notSet) {
+            assertThat(notSet.isRefusal()).isTrue();
+        }
+        player.resend(player.home);
+        assertThat(Player.listed(player.run(player.home, "bid list --json"), "state", "waiting"))
+                .containsExactly("south 100");
     }
 
     private static Bids bids(Player player) {

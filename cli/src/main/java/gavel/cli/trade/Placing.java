@@ -213,7 +213,7 @@ abstract class Placing extends Sending {
 
         private static long count(Outcome outcome, Plan.Action action) {
             return outcome.rows().stream()
-                    .filter(row -> row.step().action() == action && row.bid().isPresent())
+                    .filter(row -> row.step().action() == action)
                     .count();
         }
     }
