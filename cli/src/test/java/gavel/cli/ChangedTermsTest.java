@@ -8,6 +8,7 @@ import gavel.client.clock.Moment;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
+import gavel.client.trader.BookNotSet;
 import gavel.client.trader.Caller;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
@@ -15,7 +16,6 @@ import gavel.client.trader.Progress;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
-import gavel.client.trader.BookNotSet;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
@@ -115,7 +115,9 @@ class ChangedTermsTest {
         };
 
         try {
-            assertThat(bids(player).set(List.of(row), Consent.NONE, beforeItsCommit).conclusion())
+            assertThat(bids(player)
+                            .set(List.of(row), Consent.NONE, beforeItsCommit)
+                            .conclusion())
                     .isEqualTo(Outcome.Conclusion.NEEDS_ATTENTION);
         } catch (BookNotSet notSet) {
             assertThat(notSet.isRefusal()).isTrue();

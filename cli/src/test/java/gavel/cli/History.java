@@ -191,13 +191,10 @@ record History(String title, List<String> steps) {
             if (line.startsWith("account new-key")) {
                 values.put("{key}", ran.out().strip().replaceAll("(?s).*,", ""));
             }
-            Pattern.compile("slot (\\w{64})")
-                    .matcher(ran.out())
-                    .results()
-                    .forEach(slot -> {
-                        values.put("{slot}", slot.group(1));
-                        values.putIfAbsent("{start}", slot.group(1).substring(0, 6));
-                    });
+            Pattern.compile("slot (\\w{64})").matcher(ran.out()).results().forEach(slot -> {
+                values.put("{slot}", slot.group(1));
+                values.putIfAbsent("{start}", slot.group(1).substring(0, 6));
+            });
             Map<Integer, String> byExit = Stream.of(answers.split(" \\| "))
                     .collect(Collectors.toMap(answer -> answer.charAt(0) - '0', answer -> answer.substring(1)));
             assertThat(byExit).as(player::story).containsKey(ran.exit());

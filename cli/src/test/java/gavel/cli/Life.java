@@ -169,10 +169,16 @@ final class Life {
     private void checkList(Path folder, Intent bid) {
         Ran ran = run(folder, Set.of(), "list --json", bid);
         List<String> states = Venue.json(ran.out()).findValuesAsText("state");
-        Exit due = states.contains("unconfirmed")
-                ? Exit.UNAVAILABLE
-                : COMPETING_OR_ENDED.containsAll(states) ? Exit.OK : Exit.FAILED;
-        assertThat(ran.exit()).as(player::story).isEqualTo(due.code());
+        Set<Exit> due;
+        if (states.contains("unconfirmed")) {
+            due = Set.of(Exit.UNAVAILABLE);
+        } else if (states.contains("waiting")) {
+            due = Set.of(Exit.FAILED);
+        } else {
+            // A void bid stays in the list after a later instruction has made it past.
+            due = COMPETING_OR_ENDED.containsAll(states) ? Set.of(Exit.OK) : Set.of(Exit.OK, Exit.FAILED);
+        }
+        assertThat(due).as(player::story).map(Exit::code).contains(ran.exit());
         List<String> standing = Player.listed(ran, "state", "acknowledged");
         boolean inDoubt = !bid.among(Player.listed(ran, "state", "unconfirmed")).isEmpty();
         if (!bid.among(standing).isEmpty() || !(inDoubt || bid.waits)) {

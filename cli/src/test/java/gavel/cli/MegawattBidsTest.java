@@ -118,7 +118,7 @@ class MegawattBidsTest {
         list("deposit");
         gives(0, "bid place hour 5 --quantity 10 --deposit 500 --reference base");
         String step = "lot,amount,quantity,deposit,reference\nhour,5,20,500,";
-        assertThat(gives(2, "bid send " + venue.file(step)).err()).contains("gavel bid set", "--further");
+        assertThat(gives(2, "bid send " + venue.file(step)).err()).contains("gavel bid set", "--line");
         gives(0, "bid send " + venue.file(step + "\nhour,5,10,500,base"));
         String third = "bid place hour 5 --quantity 30 --deposit 500";
         assertThat(gives(2, third).err()).contains("20 MW at 5.00", "--line");
@@ -147,7 +147,9 @@ class MegawattBidsTest {
                 .contains("exposure would rise by 3000.01");
         gives(0, "bid set " + venue.file("lot,amount,quantity\nquarter,1000,12"));
         gives(0, "bid set " + venue.file(book + "578.97,,d"));
-        assertThat(gives(2, "bid place quarter 7.01 --quantity 1").err()).contains("0.00 free");
+        assertThat(gives(2, "bid place quarter 7.01 --quantity 1 --reference e --further")
+                        .err())
+                .contains("0.00 free");
         assertThat(gives(0, "bid list").out()).contains("exposure is 3000.00").doesNotContain("deposit");
         assertThat(gives(0, "account show").out())
                 .containsPattern("exposure +3000.00")

@@ -266,10 +266,12 @@ class RunningProgramTest {
     }
 
     @Test
-    void itIsToldOfABidThatArrivedBetweenItsReadAndItsWrite() {
+    void itsBidReplacesAnEarlierOneThatArrivedBetweenItsReadAndItsWrite() {
         player.run(other, Set.of(Fault.HELD), List.of("bid", "place", "north", "100", "--reference", "first"));
         Outcome outcome = bids.place(List.of(wish("north", 50, 500)), Consent.NONE, (_, _) -> player.deliver(1));
-        assertThat(outcome.caveats().alerts()).anyMatch(alert -> alert.contains("new bid of 100.00"));
+        assertThat(outcome.conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);
+        assertThat(Player.listed(player.run(other, "bid list --json"), "state", "replaced"))
+                .containsExactly("north 100");
         assertThat(player.charged()).containsExactly("north 50");
     }
 
@@ -299,8 +301,15 @@ class RunningProgramTest {
         });
         assertThat(placed).filteredOn(Boolean::booleanValue).hasSize(20);
         List<OwnBid> standing = bids.refresh(Progress.NONE);
-        assertThat(together(200, i -> replace(standing.get(i % 20).reference(), 100 + i)))
-                .flatMap(Outcome::rows)
+        List<List<Outcome.Row>> changes = together(200, i -> {
+            try {
+                return replace(standing.get(i % 20).reference(), 100 + i).rows();
+            } catch (NothingSent e) {
+                assertThat(e).hasMessageContaining("changed while this waited");
+                return List.of();
+            }
+        });
+        assertThat(changes.stream().flatMap(List::stream))
                 .extracting(Outcome.Row::verdict)
                 .isSubsetOf(Verdict.DONE, Verdict.OVERRIDDEN);
         List<String> told = bids.refresh(Progress.NONE).stream()

@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
@@ -152,8 +153,14 @@ class StaleAnswersTest {
         postpone();
         ok("bid place north 100");
         stale = true;
+        // Those that bid wait for a quorum before they give up, so they do that side by side.
+        Map<String, CompletableFuture<Ran>> bidding = doubting.stream()
+                .filter(line -> line.startsWith("bid "))
+                .collect(Collectors.toMap(
+                        line -> line,
+                        line -> CompletableFuture.supplyAsync(() -> run(line), Thread::startVirtualThread)));
         SoftAssertions.assertSoftly(softly -> doubting.forEach(line -> {
-            Ran ran = run(line);
+            Ran ran = bidding.containsKey(line) ? Futures.join(bidding.get(line)) : run(line);
             softly.assertThat(ran.exit()).as("%s: %s", line, ran).isEqualTo(Exit.UNAVAILABLE.code());
         }));
     }
@@ -254,7 +261,15 @@ class StaleAnswersTest {
                 "bulletinPages",
                 "shares"));
         covered.addAll(List.of(
-                "end", "fates", "awaitsInheritance", "status", "auctionAt", "clockNs", "entries", "hasOtherEntries"));
+                "end",
+                "cancellation",
+                "fates",
+                "awaitsInheritance",
+                "status",
+                "auctionAt",
+                "clockNs",
+                "entries",
+                "hasOtherEntries"));
         assertThat(Stream.of(Reader.class.getMethods())
                         .filter(method -> method.getReturnType().equals(CompletableFuture.class))
                         .map(Method::getName))

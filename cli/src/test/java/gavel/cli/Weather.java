@@ -167,7 +167,7 @@ final class Weather implements SocketWatcher {
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
         if (fails && traderIsIn("tryAgain")) {
             // It gives up now, as it would in the end.
-            trader.interrupt();
+            tellHolder(List.of());
         }
         if (fails) {
             fail(request);

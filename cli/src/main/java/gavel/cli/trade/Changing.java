@@ -9,7 +9,6 @@ import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
-import gavel.client.trader.Plan;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;

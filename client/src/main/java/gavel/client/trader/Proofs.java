@@ -16,7 +16,8 @@ record Proofs(View view) {
         Finder finder = new Finder(view);
         Collection<Word> fitting = finder.withSlot(which);
         return fitting.stream()
-                .filter(_ -> fitting.size() == 1 && finder.lines(BidName.of(which)).isEmpty())
+                .filter(_ ->
+                        fitting.size() == 1 && finder.lines(BidName.of(which)).isEmpty())
                 .findFirst()
                 .or(() -> view.present().sets().commits().stream()
                         .filter(commit -> commit.slot.toString().equalsIgnoreCase(which))
@@ -47,7 +48,8 @@ record Proofs(View view) {
         List<LineView> lines = finder.lines(name);
         if (lines.size() > 1 || finder.unclear(name).isPresent()) {
             throw new IllegalArgumentException(
-                    "several bids have %s: name one by its slot, which 'gavel bid list' shows".formatted(name.describe()));
+                    "several bids have %s: name one by its slot, which 'gavel bid list' shows"
+                            .formatted(name.describe()));
         }
         List<Word> all = lines.stream()
                 .flatMap(line -> line.all().stream())
