@@ -1,6 +1,7 @@
 /** What the client makes of refusals. The cluster is real, and each test puts some answers in the validators' mouths. */
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, before, beforeEach, test } from "node:test";
@@ -12,7 +13,8 @@ import {
   decode,
   type Hex,
   type Reason,
-  type Sealer,
+  readSeed,
+  Sealer,
   type Transport,
   Unsent,
   Validator,
@@ -305,6 +307,23 @@ test("a bare key reads what stands on its lines, and its later word holds agains
   await market.gavel("exchange", "suspend", "hydro");
   await assert.rejects(read(), /suspended account hydro/);
   assert.deepEqual(await standby.place(second.withdrawal(draft)), { type: "refused", reason: "account_suspended" });
+});
+
+test("after a change of key it takes both keys to read a bid, whether the client or the command sealed it", async () => {
+  await market.enrol(["moved"], "1000");
+  const listed = await market.list("rekeyed", "+1h", ["north,1,100,,", "south,1,100,,"]);
+  const { key } = JSON.parse(await market.gavel("account", "new-key", "--account", "moved", "--json"));
+  await market.gavel("exchange", "change-key", "moved", key, "--planned");
+  const seed = (number: number) => readSeed(readFileSync(`${market.dir}/moved/key-${number}.json`, "utf8"));
+  const { client, cluster } = market;
+  const both = new Sealer(cluster, listed, "moved", [seed(1), seed(2)], await client.clock());
+  await market.bid("moved", listed, "place", "north", "7");
+  await client.place(both.bid({ lot: 1, line: 1, amountCents: 800n, depositCents: 10_000n }));
+
+  const amounts = async (sealer: Sealer) => (await client.lines(sealer)).map(({ top }) => top.amountCents);
+  assert.deepEqual(await amounts(both), [700n, 800n]);
+  assert.deepEqual(await amounts(market.sealer(listed, "moved")), [undefined, undefined]);
+  assert.deepEqual(await market.standing("moved", listed), ["north 7.00", "south 8.00"]);
 });
 
 test("a paused validator and then a killed one cost a running client no bid", async () => {

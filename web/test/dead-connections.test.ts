@@ -54,7 +54,14 @@ async function behindARouter(t: TestContext) {
     }
   };
   const byName = new Map(transports);
-  return { client: new Client(market.cluster, ({ name }) => byName.get(name) ?? assert.fail()), flows, forget };
+  const timeouts: unknown[] = [];
+  const client = new Client(market.cluster, ({ name }) => (...request) => {
+    const reply = byName.get(name)?.(...request) ?? assert.fail();
+    reply.catch((error) => error.name === "AbortError" && timeouts.push(error));
+    return reply;
+  });
+  t.after(() => assert.deepEqual(timeouts, []));
+  return { client, flows, forget };
 }
 
 for (const resets of [false, true]) {

@@ -99,6 +99,8 @@ export class Sealer {
   readonly key: Hex;
   readonly shard: number;
   readonly #seed: Uint8Array;
+  /** The seeds that may read its key's entries. It seals for the first. */
+  readonly #readers: Uint8Array[];
   readonly #links = { readable: new Links(), writeOnly: new Links() };
   private readonly envelopes: Envelopes;
   private readonly seen = new Seen();
@@ -106,15 +108,23 @@ export class Sealer {
   private readonly undated = new Map<string, At>();
   private terms: Listing | undefined;
 
-  /** @param clock from `Client.clock`. Without one it only reads */
+  /**
+   * @param seeds that of the key which the auction takes, and then those of any newer keys, the newest last. The first alone
+   *   cannot then read what it seals, since that key may be a thief's
+   * @param clock from `Client.clock`. Without one it only reads
+   */
   constructor(
     private readonly cluster: Cluster,
     readonly auction: Hex,
     account: string,
-    seed: Uint8Array,
+    seeds: Uint8Array | [Uint8Array, ...Uint8Array[]],
     private readonly clock?: Pick<Clock, "passedMs"> & Partial<Pick<Clock, "unchecked">>,
   ) {
+    const [seed, ...newer] = Array.isArray(seeds) ? seeds : [seeds];
+    const readerWith = (other: Uint8Array) =>
+      equalBytes(other, seed) ? seed : hexToBytes(hash("reader-of-two-keys", seed, other));
     this.#seed = seed;
+    this.#readers = [...newer.map(readerWith).reverse(), seed];
     this.key = bytesToHex(ed25519.getPublicKey(seed));
     this.shard = cluster.shardOf(account);
     this.envelopes = new Envelopes(cluster.sealingKey);
@@ -253,8 +263,13 @@ export class Sealer {
   /** The key that opens this one entry, if the account's key can work that out. */
   keyOf({ bytes }: Entry): Hex | undefined {
     const header = bytes.subarray(0, U_AT);
-    const { u, k } = this.envelopes.pair(this.randomness(header));
-    return equalBytes(u, bytes.subarray(U_AT, BODY_AT)) ? this.bidKey(header, u, k) : undefined;
+    for (const reader of this.#readers) {
+      const { u, k } = this.envelopes.pair(this.randomness(header, reader));
+      if (equalBytes(u, bytes.subarray(U_AT, BODY_AT))) {
+        return this.bidKey(header, u, k);
+      }
+    }
+    return undefined;
   }
 
   /** Makes sure that what it seals next on the entry's line overrides that entry. Returns its header. */
@@ -276,7 +291,7 @@ export class Sealer {
   mark(lot: number, reference: string): Hex {
     check(!reference || cleaned(reference) !== "", "a reference cannot be blank");
     return reference
-      ? this.secret("reference-mark", int.encode(lot), text.encode(cleaned(reference))).slice(0, 16)
+      ? hash("reference-mark", this.#seed, this.auction, int.encode(lot), text.encode(cleaned(reference))).slice(0, 16)
       : NO_MARK;
   }
 
@@ -353,8 +368,8 @@ export class Sealer {
     return header;
   }
 
-  private randomness(header: Uint8Array): bigint {
-    return scalar(hexToBytes(this.secret("entry-randomness", header)));
+  private randomness(header: Uint8Array, reader = this.#reader): bigint {
+    return scalar(hexToBytes(hash("entry-randomness", reader, this.auction, header)));
   }
 
   private bidKey(header: Uint8Array, u: Uint8Array, k: Uint8Array): Hex {
@@ -362,7 +377,11 @@ export class Sealer {
   }
 
   private secret(domain: string, ...parts: Uint8Array[]): Hex {
-    return hash(domain, this.#seed, this.auction, ...parts);
+    return hash(domain, this.#reader, this.auction, ...parts);
+  }
+
+  get #reader(): Uint8Array {
+    return this.#readers[0] as Uint8Array;
   }
 
   private seal(
