@@ -8,7 +8,7 @@ import gavel.client.net.Identity;
 import gavel.client.net.Links;
 import gavel.client.net.Loop;
 import gavel.client.net.Reply;
-import gavel.client.read.Archive;
+import gavel.client.read.AuditReader;
 import gavel.client.read.QuestionSignatures;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -99,8 +99,8 @@ public final class Client implements AutoCloseable {
     }
 
     /** What an auditor reads. */
-    public Archive archive() {
-        return new Archive(this);
+    public AuditReader auditReader() {
+        return new AuditReader(this);
     }
 
     /** The exchange's orders, signed with its key. */

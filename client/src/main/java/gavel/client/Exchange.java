@@ -336,7 +336,7 @@ public final class Exchange {
 
     private CompletableFuture<List<String>> loggedNames(InheritedNames names, long height) {
         return Futures.then(
-                client.archive().blocks(height, height, new Credential.Key(key)),
+                client.auditReader().blocks(height, height, new Credential.Key(key)),
                 blocks -> names.after(blocks.getFirst())
                         .map(CompletableFuture::completedFuture)
                         .orElseGet(() -> loggedNames(names, height + 1)));

@@ -4,8 +4,8 @@ import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
 import gavel.client.net.Reply;
+import gavel.client.read.Balances;
 import gavel.client.read.EntrySearch;
-import gavel.client.read.Funds;
 import gavel.client.read.ResultPractice;
 import gavel.client.read.Revealed;
 import gavel.crypto.sign.SigningKey;
@@ -63,7 +63,7 @@ public final class Reader {
 
     private final Client client;
     private final Cluster cluster;
-    private final Funds funds;
+    private final Balances funds;
     private final Credential credential;
     private final Optional<Doubt> doubt;
     /** Open auctions that matched their listings, which are too large to fetch at every poll. */
@@ -75,7 +75,7 @@ public final class Reader {
         this.client = client;
         this.cluster = client.cluster();
         this.matched = client.matchedAuctions;
-        this.funds = new Funds(client, doubt);
+        this.funds = new Balances(client, doubt);
     }
 
     /** A reader of confidential auctions too: of an account's own {@link #fates} with its key, and of all rows and shares with the exchange's. */

@@ -8,7 +8,7 @@ import gavel.rehearsal.check.Timeline;
 import gavel.rehearsal.check.Verdict;
 import gavel.rehearsal.cluster.Addresses;
 import gavel.rehearsal.cluster.FaultPlan;
-import gavel.rehearsal.cluster.Room;
+import gavel.rehearsal.cluster.Resources;
 import gavel.rehearsal.cluster.ScratchFolder;
 import gavel.rehearsal.cluster.Supervisor;
 import gavel.rehearsal.files.JsonFiles;
@@ -46,7 +46,7 @@ public final class LocalRehearsal {
             boolean ownConnections,
             boolean noLinks,
             List<String> jvmFlags,
-            Room room,
+            Resources room,
             Consumer<String> progress)
             throws Exception {
         try (ScratchFolder work = new ScratchFolder(scratch)) {
@@ -70,7 +70,7 @@ public final class LocalRehearsal {
         }
     }
 
-    private static void requireRoom(Room room, Plan plan, int shards, Consumer<String> progress) {
+    private static void requireRoom(Resources room, Plan plan, int shards, Consumer<String> progress) {
         Plan.Settings settings = plan.settings();
         int validators = plan.workload().day().validators();
         room.requireMemory(validators, shards, plan.entries(), settings.jvmFlags(), progress);

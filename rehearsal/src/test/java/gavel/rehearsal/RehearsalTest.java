@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import gavel.rehearsal.check.Verdict;
-import gavel.rehearsal.cluster.Room;
+import gavel.rehearsal.cluster.Resources;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.MarketDays;
@@ -30,7 +30,7 @@ class RehearsalTest {
     void aDayThatCannotFitIsRefusedBeforeItStarts(long memoryMb, long mostFiles, String cause) throws Exception {
         StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 0, 0), 4, 3, Scenario.CALM)
                 .write(dir.resolve("day"));
-        Room room = new Room(memoryMb, 0, mostFiles);
+        Resources room = new Resources(memoryMb, 0, mostFiles);
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> rehearse(true, room))
@@ -44,7 +44,7 @@ class RehearsalTest {
         MarketDays.ofBooks(StandardDay.make(new Recipe(0.002, 1, 6_000, true, 0, 0, 10, 0), 4, 3, Scenario.CALM), 100)
                 .write(dir.resolve("day"));
 
-        Verdict verdict = rehearse(false, Room.here());
+        Verdict verdict = rehearse(false, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.counts()).containsKeys("won", "lost", "withdrawn");
@@ -56,7 +56,7 @@ class RehearsalTest {
         StandardDay.make(new Recipe(0.004, 1, 4_000, true, 0, 50, 0, 0), 4, 3, Scenario.FALSE_WORD)
                 .write(dir.resolve("day"));
 
-        Verdict verdict = rehearse(false, Room.here());
+        Verdict verdict = rehearse(false, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.counts()).containsKeys("bad_signature", "won");
@@ -68,7 +68,7 @@ class RehearsalTest {
                 .plusAccounts(2, new AccountRow("greedy", 0, 20_000, -8_000))
                 .write(dir.resolve("day"));
 
-        Verdict verdict = rehearse(false, Room.here());
+        Verdict verdict = rehearse(false, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.missedBids()).isZero();
@@ -102,7 +102,7 @@ class RehearsalTest {
                 1000,start,leader,
                 """);
 
-        Verdict verdict = rehearse(false, Room.here());
+        Verdict verdict = rehearse(false, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.counts()).containsKeys("acknowledged", "refused", "won", "lost", "withdrawn");
@@ -129,7 +129,7 @@ class RehearsalTest {
                 -6000,forget,1 2 3 4 5 6 7,4500
                 """);
 
-        Verdict verdict = rehearse(true, Room.here());
+        Verdict verdict = rehearse(true, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.missedBids()).isZero();
@@ -156,7 +156,7 @@ class RehearsalTest {
                 3000,unsilence,4,
                 """);
 
-        Verdict verdict = rehearse(false, Room.here());
+        Verdict verdict = rehearse(false, Resources.here());
 
         assertThat(verdict.breaches().examples()).isEmpty();
         assertThat(verdict.counts()).containsKeys("acknowledged", "won");
@@ -169,7 +169,7 @@ class RehearsalTest {
                 .allMatch(row -> row.seenUs() > 3_000_000);
     }
 
-    private Verdict rehearse(boolean ownConnections, Room room) throws Exception {
+    private Verdict rehearse(boolean ownConnections, Resources room) throws Exception {
         return LocalRehearsal.run(
                 dir.resolve("day"),
                 dir.resolve("record"),

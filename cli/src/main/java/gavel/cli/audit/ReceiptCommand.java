@@ -68,7 +68,7 @@ final class ReceiptCommand extends Action {
 
     private static Complaint ofCancelled(Cluster cluster, Evidence claim) {
         try (Network network = new Network(cluster)) {
-            Ended ended = Futures.await(network.client().archive().ended(Complaint.auction(claim)));
+            Ended ended = Futures.await(network.client().auditReader().ended(Complaint.auction(claim)));
             return Complaint.ifCancelled(cluster, ended, claim)
                     .orElseThrow(() -> new IllegalArgumentException(
                             "%s was held, so name the folder of its export: see 'gavel audit export %s'"

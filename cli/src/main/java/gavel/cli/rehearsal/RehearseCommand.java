@@ -2,7 +2,7 @@ package gavel.cli.rehearsal;
 
 import gavel.cli.Exit;
 import gavel.rehearsal.LocalRehearsal;
-import gavel.rehearsal.cluster.Room;
+import gavel.rehearsal.cluster.Resources;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,7 +59,7 @@ public final class RehearseCommand extends VerdictAction {
                 options.ownConnections,
                 options.noLinks,
                 options.jvmFlags,
-                Room.here(),
+                Resources.here(),
                 this::note));
     }
 }

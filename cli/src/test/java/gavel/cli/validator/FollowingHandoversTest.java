@@ -326,13 +326,14 @@ class FollowingHandoversTest {
     void aHandoverThatTheLogRefusedIsNotFollowed() throws IOException {
         SigningKey key = KeyFile.read(folder.resolve("exchange.key"));
         try (Network network = new Network(first)) {
-            Block refused = Futures.await(network.client().archive().blocks(1, 20, new Credential.Key(key))).stream()
-                    .filter(block -> block.body()
-                            .order()
-                            .filter(it -> it.instruction() instanceof Instruction.HandOver)
-                            .isPresent())
-                    .findFirst()
-                    .orElseThrow();
+            Block refused =
+                    Futures.await(network.client().auditReader().blocks(1, 20, new Credential.Key(key))).stream()
+                            .filter(block -> block.body()
+                                    .order()
+                                    .filter(it -> it.instruction() instanceof Instruction.HandOver)
+                                    .isPresent())
+                            .findFirst()
+                            .orElseThrow();
             Files.write(firstProof, Wire.encode(new HandoverProof(refused)));
         }
         assertThat(new Successors(file, told::add).known()).hasSize(1);

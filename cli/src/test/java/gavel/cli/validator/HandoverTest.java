@@ -105,7 +105,7 @@ class HandoverTest {
         Credential exchange = new Credential.Key(KeyFile.read(folder.resolve("exchange.key")));
         try (Network network = new Network(next)) {
             Instruction none = new Instruction.Recall(List.of());
-            assertThat(Futures.await(network.client().archive().blocks(2, 3, exchange)))
+            assertThat(Futures.await(network.client().auditReader().blocks(2, 3, exchange)))
                     .map(block ->
                             block.body().order().orElseThrow().instruction().topic())
                     .containsExactly(
@@ -284,7 +284,7 @@ class HandoverTest {
                 last = Handover.finalState(from.client()).join().orElse(null);
             }
             byte[] page = from.client()
-                    .archive()
+                    .auditReader()
                     .page(last.checkpoint(), 0, new Credential.Key(key))
                     .join();
             Roster roster = old.roster();

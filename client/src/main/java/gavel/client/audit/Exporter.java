@@ -4,7 +4,7 @@ import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
 import gavel.client.Futures;
-import gavel.client.read.Archive;
+import gavel.client.read.AuditReader;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Pass;
@@ -48,7 +48,7 @@ public final class Exporter {
     private static final int THREADS = Runtime.getRuntime().availableProcessors() + 4;
 
     private final Cluster cluster;
-    private final Archive archive;
+    private final AuditReader archive;
     private final Credential credential;
     private final Export export;
     private final Progress progress;
@@ -56,7 +56,7 @@ public final class Exporter {
 
     private Exporter(Client client, Credential credential, Export export, Progress progress, Executor threads) {
         this.cluster = client.cluster();
-        this.archive = client.archive();
+        this.archive = client.auditReader();
         this.credential = credential;
         this.export = export;
         this.progress = progress;

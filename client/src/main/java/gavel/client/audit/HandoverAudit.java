@@ -40,7 +40,7 @@ public record HandoverAudit(
                 .join()
                 .orElseThrow(() -> new ClusterException(false, "no validator shows that this cluster has handed over"))
                 .checkpoint();
-        LogReader log = new LogReader(old.archive(), credential);
+        LogReader log = new LogReader(old.auditReader(), credential);
         Findings findings = new Findings();
         Optional<Ancestry> ancestry = findings.attempt(() -> {
                     long base = LogReader.snapshot(log.pages(last)).ended().stream()

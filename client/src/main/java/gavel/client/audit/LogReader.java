@@ -1,7 +1,7 @@
 package gavel.client.audit;
 
 import gavel.client.Credential;
-import gavel.client.read.Archive;
+import gavel.client.read.AuditReader;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Snapshot;
@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Reads a stretch of a running cluster's log. Every method blocks. */
-record LogReader(Archive archive, Credential credential) {
+record LogReader(AuditReader archive, Credential credential) {
     /** The state at a checkpoint, or the empty ledger at height 0, with no blocks yet. */
     History startAt(long height) {
         if (height == 0) {

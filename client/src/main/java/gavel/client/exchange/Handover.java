@@ -216,7 +216,7 @@ public final class Handover {
 
     private CompletableFuture<Outcome> bequeath(CertifiedCheckpoint last, int page) {
         var ordered = Futures.then(
-                old.archive().page(last.checkpoint(), page, new Credential.Key(oldKey)),
+                old.auditReader().page(last.checkpoint(), page, new Credential.Key(oldKey)),
                 bytes -> heirsExchange.order(new Instruction.Inherit(
                         old.cluster().roster(), old.cluster().key(), last, page, bytes)));
         return Futures.then(

@@ -54,7 +54,7 @@ final class Algebra<E> {
     E read(byte[] from, int offset, int stride, int count) {
         for (int lane = 0; lane < Math.min(lanes, count); lane++) {
             for (int i = 0; i < words.length; i++) {
-                words[i] = Words.get(from, offset + lane * stride + 8 * i);
+                words[i] = LittleEndian.get(from, offset + lane * stride + 8 * i);
             }
             Limbs.fromWords(words, limbs, limbOffsets[lane]);
         }
@@ -69,7 +69,7 @@ final class Algebra<E> {
             reduce(a, lane);
             words[3] |= (long) (topBits >>> lane) << 63;
             for (int i = 0; i < words.length; i++) {
-                Words.put(to, (first + lane) * Element.SIZE + 8 * i, words[i]);
+                LittleEndian.put(to, (first + lane) * Element.SIZE + 8 * i, words[i]);
             }
         }
     }

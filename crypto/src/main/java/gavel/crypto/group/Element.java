@@ -26,17 +26,17 @@ public record Element(long w0, long w1, long w2, long w3) implements Fixed {
 
     public static Element read(byte[] from, int offset) {
         return new Element(
-                Words.get(from, offset),
-                Words.get(from, offset + 8),
-                Words.get(from, offset + 16),
-                Words.get(from, offset + 24));
+                LittleEndian.get(from, offset),
+                LittleEndian.get(from, offset + 8),
+                LittleEndian.get(from, offset + 16),
+                LittleEndian.get(from, offset + 24));
     }
 
     public void write(byte[] to, int offset) {
-        Words.put(to, offset, w0);
-        Words.put(to, offset + 8, w1);
-        Words.put(to, offset + 16, w2);
-        Words.put(to, offset + 24, w3);
+        LittleEndian.put(to, offset, w0);
+        LittleEndian.put(to, offset + 8, w1);
+        LittleEndian.put(to, offset + 16, w2);
+        LittleEndian.put(to, offset + 24, w3);
     }
 
     @Override

@@ -192,7 +192,7 @@ public final class Scalar implements Fixed {
 
     public void write(byte[] to, int offset) {
         for (int i = 0; i < 4; i++) {
-            Words.put(to, offset + 8 * i, word(i));
+            LittleEndian.put(to, offset + 8 * i, word(i));
         }
     }
 
@@ -220,10 +220,10 @@ public final class Scalar implements Fixed {
     }
 
     private static Scalar unreduced(byte[] from, int offset) {
-        long w0 = Words.get(from, offset);
-        long w1 = Words.get(from, offset + 8);
-        long w2 = Words.get(from, offset + 16);
-        long w3 = Words.get(from, offset + 24);
+        long w0 = LittleEndian.get(from, offset);
+        long w1 = LittleEndian.get(from, offset + 8);
+        long w2 = LittleEndian.get(from, offset + 16);
+        long w3 = LittleEndian.get(from, offset + 24);
         return new Scalar(
                 w0 & MASK,
                 (w0 >>> 52 | w1 << 12) & MASK,
@@ -276,7 +276,7 @@ public final class Scalar implements Fixed {
     }
 
     private static long limb(byte[] number, int i) {
-        return Words.get(number, 52 * i / 8) >>> (52 * i % 8) & MASK;
+        return LittleEndian.get(number, 52 * i / 8) >>> (52 * i % 8) & MASK;
     }
 
     private static long low(long a, long b) {

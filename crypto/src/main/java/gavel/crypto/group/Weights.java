@@ -38,7 +38,7 @@ public final class Weights {
         byte[] bytes = stream(seed).update(new byte[(count + 1) * Long.BYTES]);
         List<Scalar> weights = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
-            long weight = Words.get(bytes, i * Long.BYTES) >>> 1;
+            long weight = LittleEndian.get(bytes, i * Long.BYTES) >>> 1;
             weights.add(i % 2 == 0 ? Scalar.of128(weight, 0) : Scalar.of128(0, weight));
         }
         return weights;
@@ -49,7 +49,7 @@ public final class Weights {
         if (count > 0) {
             byte[] bytes = stream.update(new byte[count * WEIGHT_BYTES]);
             for (int at = 0; at < bytes.length; at += WEIGHT_BYTES) {
-                weights.add(Scalar.of128(Words.get(bytes, at), Words.get(bytes, at + Long.BYTES)));
+                weights.add(Scalar.of128(LittleEndian.get(bytes, at), LittleEndian.get(bytes, at + Long.BYTES)));
             }
         }
         return weights;

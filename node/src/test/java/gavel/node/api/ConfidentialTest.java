@@ -190,7 +190,7 @@ class ConfidentialTest {
     @Test
     void noRouteNamesALoserToAStrangerOrARival() throws Exception {
         Set<String> shownToTheExchange = new TreeSet<>();
-        long height = client.archive().ended(auction).join().endedAt();
+        long height = client.auditReader().ended(auction).join().endedAt();
         for (int shard = 0; shard < 2; shard++) {
             ReceiptHeader batch = Objects.requireNonNull(batches.get(shard));
             Map<String, Object> values = new HashMap<>(Map.of(
@@ -302,7 +302,7 @@ class ConfidentialTest {
     void anOldPassFinishesAnExportButReachesNoLaterAuction() throws Exception {
         String old = pass(LocalRoster.EXCHANGE, Duration.ofMinutes(30));
         String checkpoint =
-                Urls.checkpoint(client.archive().ended(auction).join().endedAt());
+                Urls.checkpoint(client.auditReader().ended(auction).join().endedAt());
 
         assertThat(call(0, checkpoint, Optional.empty(), old).statusCode()).isEqualTo(200);
         assertThat(call(0, checkpoint + "/pages/0", Optional.empty(), old).statusCode())

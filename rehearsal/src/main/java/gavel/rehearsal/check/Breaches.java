@@ -1,7 +1,7 @@
 package gavel.rehearsal.check;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -54,7 +54,7 @@ public record Breaches(
     }
 
     void add(Promise promise, Object subject, String what, Object detail) {
-        String prefix = Words.of(promise) + ": ";
+        String prefix = Spellings.of(promise) + ": ";
         String example = (prefix + subject + " " + what + " " + detail).strip();
         counts.merge(promise, 1L, Long::sum);
         kinds.merge(prefix + what, new Kind(1, List.of(example)), Kind::plus);

@@ -1,7 +1,7 @@
 package gavel.rehearsal.check;
 
 import gavel.rehearsal.check.Findings.Contender;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.HistoryRow;
@@ -92,8 +92,8 @@ public final class SliceCheck {
                         "left out rows that had receipts:",
                         read.missing()));
         Map<String, Long> counts = new TreeMap<>(Map.of("bids", (long) rows.size()));
-        record.history().forEach(row -> counts.merge(Words.of(row.answer()), 1L, Long::sum));
-        record.revealed().forEach(row -> counts.merge(Words.of(row.status()), 1L, Long::sum));
+        record.history().forEach(row -> counts.merge(Spellings.of(row.answer()), 1L, Long::sum));
+        record.revealed().forEach(row -> counts.merge(Spellings.of(row.status()), 1L, Long::sum));
         return new Findings(
                 Findings.VERSION,
                 breaches,
@@ -250,7 +250,7 @@ public final class SliceCheck {
                 breaches.add(
                         Promise.STATUS,
                         traced,
-                        "is " + Words.of(traced.revealed().status()) + " and should be " + Words.of(expected));
+                        "is " + Spellings.of(traced.revealed().status()) + " and should be " + Spellings.of(expected));
             }
         }
     }

@@ -2,7 +2,7 @@ package gavel.rehearsal.cluster;
 
 import gavel.rehearsal.cluster.RehearsedValidator.Mode;
 import gavel.rehearsal.files.JsonFiles;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.Usage;
 import gavel.rehearsal.workload.Fault;
 import java.io.IOException;
@@ -169,7 +169,7 @@ final class SupervisedProcess {
 
     private void requireKilled(Fault fault) {
         if (process != null) {
-            throw new IllegalArgumentException("the " + Words.of(fault.action()) + " at " + fault.atMs()
+            throw new IllegalArgumentException("the " + Spellings.of(fault.action()) + " at " + fault.atMs()
                     + " ms needs validator " + folder.peer().validator() + " to be killed first");
         }
     }

@@ -110,7 +110,7 @@ public final class CsvReader {
             return cents;
         }
 
-        public <E extends Enum<E>> E word(String column, Words<E> words) {
+        public <E extends Enum<E>> E word(String column, Spellings<E> words) {
             return words.find(text(column)).orElseThrow(() -> wrong(column, "one of " + words));
         }
 

@@ -33,7 +33,7 @@ public final class CsvWriter implements AutoCloseable {
     public void row(@Nullable Object... cells) {
         try {
             for (Object cell : cells) {
-                out.print(cell instanceof Enum<?> word ? Words.of(word) : cell);
+                out.print(cell instanceof Enum<?> word ? Spellings.of(word) : cell);
             }
             out.println();
         } catch (IOException e) {

@@ -17,7 +17,7 @@ import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow.Megawatts;
 import gavel.protocol.tally.Status;
 import gavel.rehearsal.check.Slice;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
@@ -51,7 +51,8 @@ final class Aftermath {
     private static final Duration SETTLED_WITHIN = Duration.ofSeconds(30);
     private static final Duration READ_WITHIN = Duration.ofMinutes(10);
     /** The client has checked these refusals for itself. */
-    private static final Set<String> CERTAIN = Set.of(Words.of(Reason.BAD_SIGNATURE), Words.of(Reason.BAD_PROOF));
+    private static final Set<String> CERTAIN =
+            Set.of(Spellings.of(Reason.BAD_SIGNATURE), Spellings.of(Reason.BAD_PROOF));
 
     private final Client client;
     private final SigningKey exchange;

@@ -12,7 +12,7 @@ import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.rehearsal.check.Slice;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
@@ -175,7 +175,7 @@ public final class GreedyAccounts implements AutoCloseable {
     private static String word(Answers.Answer answer) {
         return switch (answer) {
             case Answers.Acknowledged _ -> "acknowledged";
-            case Answers.Refused refused -> Words.of(refused.reason());
+            case Answers.Refused refused -> Spellings.of(refused.reason());
             case Answers.Pending _ -> "unknown";
         };
     }

@@ -7,7 +7,7 @@ import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Prepared;
 import gavel.protocol.lane.Rank;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.workload.BidRow;
@@ -195,7 +195,7 @@ final class Replay {
                 new HistoryRow(
                         row, slot, sent, atUs, Answer.ACKNOWLEDGED, "", clock.stampUs(rank.stampNs()), rank.toString());
             case Outcome(long atUs, var _, Reason reason)
-            when reason != null -> new HistoryRow(row, slot, sent, atUs, Answer.REFUSED, Words.of(reason), 0, "");
+            when reason != null -> new HistoryRow(row, slot, sent, atUs, Answer.REFUSED, Spellings.of(reason), 0, "");
             case null, default -> new HistoryRow(row, slot, sent, 0, Answer.UNKNOWN, "", 0, "");
         };
     }

@@ -2,7 +2,7 @@ package gavel.rehearsal.record;
 
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.record.ResultRow.Outcome;
 import gavel.rehearsal.record.ResultRow.Sale;
@@ -28,11 +28,11 @@ public record DayRecord(
             List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price", "asked", "sold");
     private static final List<String> BALANCES = List.of("account", "free", "held", "charged");
     private static final List<String> READS = List.of("row", "when", "sent_us", "answered_us", "answer", "missing");
-    private static final Words<ReadRow.When> WHENS = new Words<>(ReadRow.When.class);
-    private static final Words<ReadRow.Answer> READ_ANSWERS = new Words<>(ReadRow.Answer.class);
-    private static final Words<Answer> ANSWERS = new Words<>(Answer.class);
-    private static final Words<Status> STATUSES = new Words<>(Status.class);
-    private static final Words<Outcome> OUTCOMES = new Words<>(Outcome.class);
+    private static final Spellings<ReadRow.When> WHENS = new Spellings<>(ReadRow.When.class);
+    private static final Spellings<ReadRow.Answer> READ_ANSWERS = new Spellings<>(ReadRow.Answer.class);
+    private static final Spellings<Answer> ANSWERS = new Spellings<>(Answer.class);
+    private static final Spellings<Status> STATUSES = new Spellings<>(Status.class);
+    private static final Spellings<Outcome> OUTCOMES = new Spellings<>(Outcome.class);
 
     public static DayRecord read(Path dir) {
         return new DayRecord(

@@ -2,7 +2,7 @@ package gavel.rehearsal.workload;
 
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ public record Fault(
 
     private static final int MOST_STRANGERS = 1_000_000;
     private static final List<String> COLUMNS = List.of("at_ms", "action", "validators", "value", "shards");
-    private static final Words<Action> ACTIONS = new Words<>(Action.class);
+    private static final Spellings<Action> ACTIONS = new Spellings<>(Action.class);
     private static final Pattern NAMED = Pattern.compile("(\\d{1,9})|leader(?:\\+(\\d{1,9}))?");
 
     public enum Action {

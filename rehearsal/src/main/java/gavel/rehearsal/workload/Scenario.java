@@ -13,7 +13,7 @@ import static gavel.rehearsal.workload.Fault.Action.SNAPSHOT;
 import static gavel.rehearsal.workload.Fault.Action.START;
 import static gavel.rehearsal.workload.Fault.Action.WIPE;
 
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.workload.Fault.Action;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,7 +65,7 @@ public enum Scenario {
 
     @Override
     public String toString() {
-        return Words.of(this);
+        return Spellings.of(this);
     }
 
     long endsMs() {

@@ -5,7 +5,7 @@ import gavel.rehearsal.files.BadFileException;
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
 import gavel.rehearsal.files.JsonFiles;
-import gavel.rehearsal.files.Words;
+import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.workload.AccountRow.Reading;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import java.io.IOException;
@@ -28,8 +28,8 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
             List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
     private static final List<String> BID_COLUMNS =
             List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line", "quantity", "set");
-    private static final Words<Flaw> FLAWS = new Words<>(Flaw.class);
-    private static final Words<Reading> READINGS = new Words<>(Reading.class);
+    private static final Spellings<Flaw> FLAWS = new Spellings<>(Flaw.class);
+    private static final Spellings<Reading> READINGS = new Spellings<>(Reading.class);
 
     /** The rows in order, the same each time they are asked for. */
     public interface Bids {

@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** How files spell an enum's constants: in lower case, and {@code NONE} as nothing. */
-public final class Words<E extends Enum<E>> {
+public final class Spellings<E extends Enum<E>> {
     private final Map<String, E> constants = new LinkedHashMap<>();
 
-    public Words(Class<E> type) {
+    public Spellings(Class<E> type) {
         for (E constant : type.getEnumConstants()) {
             constants.put(of(constant), constant);
         }

@@ -31,11 +31,11 @@ import java.util.stream.IntStream;
  * Reads what an audit needs of a settled auction. Every piece is checked as it arrives, and asked of another validator
  * if it fails, so no one validator can spoil an export.
  */
-public final class Archive {
+public final class AuditReader {
     private final Client client;
     private final Cluster cluster;
 
-    public Archive(Client client) {
+    public AuditReader(Client client) {
         this.client = client;
         this.cluster = client.cluster();
     }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * @param memoryMb all of it, with swap, because other programs may give theirs back
  * @param openFiles how many this process has open, of at most {@code mostFiles}
  */
-public record Room(long memoryMb, long openFiles, long mostFiles) {
+public record Resources(long memoryMb, long openFiles, long mostFiles) {
     /** With no bids, a validator takes more than this. journal/one-machine.md has the runs behind these figures. */
     private static final long LEAST_PROCESS_MB = 200;
 
@@ -27,12 +27,12 @@ public record Room(long memoryMb, long openFiles, long mostFiles) {
     private static final long GENERATOR_MB = 400;
     private static final long GENERATOR_BYTES_PER_BID = 4_000;
 
-    public static Room here() {
+    public static Resources here() {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long memoryMb = (system.getTotalMemorySize() + Math.max(0, system.getTotalSwapSpaceSize())) >> 20;
         return system instanceof UnixOperatingSystemMXBean unix
-                ? new Room(memoryMb, unix.getOpenFileDescriptorCount(), unix.getMaxFileDescriptorCount())
-                : new Room(memoryMb, 0, Long.MAX_VALUE);
+                ? new Resources(memoryMb, unix.getOpenFileDescriptorCount(), unix.getMaxFileDescriptorCount())
+                : new Resources(memoryMb, 0, Long.MAX_VALUE);
     }
 
     /** {@code jvmFlags} are those that a person added to {@link JvmSizing}'s. */

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads balances. Validators agree on all of one but what is held, which each counts as the bids arrive. */
-public record Funds(Client client, Optional<Doubt> doubt) {
+public record Balances(Client client, Optional<Doubt> doubt) {
     public CompletableFuture<AccountInfo> account(String account, SigningKey key, String query) {
         Call call = Call.get(Urls.account(Names.check("account", account)) + query);
         return Futures.map(

@@ -5,10 +5,10 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Little-endian longs in byte arrays, without allocating a buffer for each. */
-final class Words {
+final class LittleEndian {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private Words() {}
+    private LittleEndian() {}
 
     static long get(byte[] from, int offset) {
         return (long) LONGS.get(from, offset);

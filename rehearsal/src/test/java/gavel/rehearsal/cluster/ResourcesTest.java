@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RoomTest {
+class ResourcesTest {
     private static final int WHOLE_DAY = 1_500_000;
 
     private final List<String> notes = new ArrayList<>();
@@ -63,7 +63,7 @@ class RoomTest {
 
     @Test
     void ownConnectionsNeedFiveFilesAnAccountAndAreNotedBelowSix() {
-        Room room = new Room(0, 100, 20_000);
+        Resources room = new Resources(0, 100, 20_000);
         room.requireFiles(3_300, 21, 14, notes::add);
         assertThat(notes).isEmpty();
         room.requireFiles(3_970, 21, 14, notes::add);
@@ -73,7 +73,7 @@ class RoomTest {
                 .withMessageContainingAll("open files", "ulimit -n 24100", "leave out --own-connections");
     }
 
-    private static Room withGb(long gb) {
-        return new Room(gb << 10, 0, 0);
+    private static Resources withGb(long gb) {
+        return new Resources(gb << 10, 0, 0);
     }
 }
