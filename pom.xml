@@ -139,6 +139,17 @@
             java.nio.file.Files#isDirectory(**)
             java.nio.file.Files#isRegularFile(**)
             java.io.File#exists()
+            java.io.File#isFile()
+            java.io.File#isDirectory()
+            java.io.File#length()
+            java.io.File#lastModified()
+            @defaultMessage It hides why it failed. Use Files
+            java.io.File#list(**)
+            java.io.File#listFiles(**)
+            java.io.File#delete()
+            java.io.File#mkdir()
+            java.io.File#mkdirs()
+            java.io.File#renameTo(**)
           </signatures>
         </configuration>
         <executions>

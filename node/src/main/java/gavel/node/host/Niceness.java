@@ -2,6 +2,8 @@ package gavel.node.host;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Path;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -26,15 +28,20 @@ public final class Niceness {
 
     /** Sets it for threads that the JVM runs itself, by the start of their names. One that ends meanwhile is passed over. */
     public static void setFor(String name, int niceness) {
-        File[] threads = isLinux() ? new File("/proc/self/task").listFiles() : null;
-        for (File thread : Objects.requireNonNullElse(threads, new File[0])) {
-            try {
-                if (Files.readString(thread.toPath().resolve("comm")).startsWith(name)) {
-                    call("setpriority", PRIO_PROCESS, Integer.parseInt(thread.getName()), niceness);
-                }
-            } catch (IOException _) {
-                // It has ended.
+        try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+            threads.forEach(thread -> setIfNamed(thread, name, niceness));
+        } catch (IOException | DirectoryIteratorException _) {
+            // Only Linux has that folder.
+        }
+    }
+
+    private static void setIfNamed(Path thread, String name, int niceness) {
+        try {
+            if (Files.readString(thread.resolve("comm")).startsWith(name)) {
+                call("setpriority", PRIO_PROCESS, Integer.parseInt(String.valueOf(thread.getFileName())), niceness);
             }
+        } catch (IOException _) {
+            // It has ended.
         }
     }
 

@@ -1,5 +1,6 @@
 package gavel.node.store;
 
+import gavel.protocol.file.Presence;
 import gavel.protocol.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +59,7 @@ public record DamagedCopies(Path store) {
     private static void deleteUnlessItFitsAgain(Path copy, long freeBytes) throws IOException {
         try (Stream<Path> walk = Files.walk(copy)) {
             List<Path> files = walk.toList();
-            if (files.stream().mapToLong(file -> file.toFile().length()).sum() + StoreSocket.SPARE_BYTES > freeBytes) {
+            if (files.stream().mapToLong(Presence::size).sum() + StoreSocket.SPARE_BYTES > freeBytes) {
                 for (Path file : files.reversed()) {
                     Files.delete(file);
                 }

@@ -1,5 +1,6 @@
 package gavel.node.store;
 
+import gavel.protocol.file.Presence;
 import gavel.node.store.StoreMessage.Refused;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -136,7 +137,7 @@ public final class StoreSocket implements AutoCloseable {
 
     private StoreMessage compact() throws IOException {
         try (Stream<Path> files = Files.list(database.folder())) {
-            if (!hasRoomFor(files.mapToLong(file -> file.toFile().length()).sum())) {
+            if (!hasRoomFor(files.mapToLong(Presence::size).sum())) {
                 return new Refused(
                         "to free the room of what is archived it must rewrite the store, and " + SHORT_OF_ROOM.why());
             }

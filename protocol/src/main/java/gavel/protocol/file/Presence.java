@@ -27,6 +27,11 @@ public final class Presence {
         return look(path).filter(BasicFileAttributes::isRegularFile).isPresent();
     }
 
+    /** It is 0 for a file that is gone. */
+    public static long size(Path path) {
+        return look(path).map(BasicFileAttributes::size).orElse(0L);
+    }
+
     /** Whether one path is the other or lies under it, links resolved. Neither need exist yet. */
     public static boolean isWithin(Path path, Path folder) {
         return resolved(path).startsWith(resolved(folder));
