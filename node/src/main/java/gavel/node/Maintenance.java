@@ -1,9 +1,9 @@
 package gavel.node;
 
 import gavel.core.host.Peer;
+import gavel.core.legacy.HoleSearch;
 import gavel.core.log.LogArchive;
 import gavel.core.refill.CancelledAuctions;
-import gavel.core.refill.HoleSearch;
 import gavel.core.refill.Refill;
 import gavel.node.keys.KeyFolder;
 import gavel.node.store.Archive;

@@ -7,6 +7,7 @@ import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
+import gavel.core.legacy.HoleSearch;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;
 import gavel.core.message.LaneMessage;

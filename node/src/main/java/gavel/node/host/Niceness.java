@@ -2,16 +2,14 @@ package gavel.node.host;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.Path;
-import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
-import java.util.Objects;
 
 /** Lowers one thread's share of the processor. Thread.setPriority does nothing on Linux. */
 public final class Niceness {

@@ -1,7 +1,7 @@
 package gavel.node.store;
 
-import gavel.protocol.file.Presence;
 import gavel.protocol.file.DurableFiles;
+import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

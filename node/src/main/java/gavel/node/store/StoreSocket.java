@@ -1,7 +1,7 @@
 package gavel.node.store;
 
-import gavel.protocol.file.Presence;
 import gavel.node.store.StoreMessage.Refused;
+import gavel.protocol.file.Presence;
 import gavel.wire.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,4 +1,4 @@
-package gavel.core.refill;
+package gavel.core.legacy;
 
 import gavel.core.host.Archived;
 import gavel.core.host.Host;
@@ -9,6 +9,7 @@ import gavel.core.lane.LaneStore;
 import gavel.core.log.ControlLog;
 import gavel.core.log.LogArchive;
 import gavel.core.opening.Tables;
+import gavel.core.refill.Refill;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.Batch;
@@ -52,7 +53,7 @@ public final class HoleSearch {
     private boolean busy;
 
     /** @param refill gets each auction that is no longer marked as whole */
-    HoleSearch(Self self, ControlLog log, Consumer<Ended> refill) {
+    public HoleSearch(Self self, ControlLog log, Consumer<Ended> refill) {
         this.self = self;
         this.log = log;
         this.refill = refill;
@@ -83,12 +84,12 @@ public final class HoleSearch {
         LEFT.put(store, ALL);
     }
 
-    boolean isIdle() {
+    public boolean isIdle() {
         return left == 0;
     }
 
     /** Called a few times a second once recovery has ended, while no auction is being refilled. */
-    void tick() {
+    public void tick() {
         if (left > log.ledger().endedCount()) {
             left = log.ledger().endedCount();
             LEFT.put(self.store(), left);
