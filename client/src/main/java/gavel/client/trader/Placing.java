@@ -26,7 +26,10 @@ final class Placing {
 
     private final Set<LineId> set;
 
-    /** The bids on the lines that no row has. */
+    /** The rows of a book that may yet count. */
+    private final Map<Long, Word> stagedByMark;
+
+    /** The bids that may stand or that wait, on the lines that no row has. */
     private final List<Word> others;
 
     private final Map<Optional<Ask>, Word> othersByAsk;
@@ -51,9 +54,12 @@ final class Placing {
         this.fresh = byStanding.getOrDefault(false, List.of());
         this.set = fresh.stream().map(Row::id).collect(Collectors.toSet());
         Set<LineId> listed = rows.stream().map(Row::id).collect(Collectors.toSet());
-        this.others = view.on(lot).stream()
-                .filter(line -> !listed.contains(line.id()))
-                .flatMap(line -> line.liveBid().stream())
+        List<Word> staged = view.staged().getOrDefault(lot, Map.of()).values().stream()
+                .filter(member -> !member.isWithdrawal())
+                .toList();
+        this.stagedByMark = staged.stream().collect(Collectors.toMap(bid -> bid.mark, bid -> bid, (one, _) -> one));
+        this.others = Stream.concat(view.on(lot).stream().flatMap(line -> line.liveBid().stream()), staged.stream())
+                .filter(bid -> !listed.contains(bid.id))
                 .toList();
         this.othersByAsk = others.stream().collect(Collectors.toMap(bid -> bid.amount, bid -> bid, (one, _) -> one));
         this.unnumberedOther =
@@ -62,8 +68,7 @@ final class Placing {
                 + others.stream().map(bid -> bid.id.line()).sorted().toList().hashCode();
         this.endedElsewhere = endedElsewhere();
         this.unread = unread().map(why -> Slip.about(Slip.Kind.UNREAD, why, why));
-        this.awaitsOwnBook =
-                view.staged().getOrDefault(lot, Map.of()).values().stream().anyMatch(Word::isOwn);
+        this.awaitsOwnBook = staged.stream().anyMatch(Word::isOwn);
     }
 
     static void plan(Planner planner, List<Wish> wishes) {
@@ -74,6 +79,7 @@ final class Placing {
 
     private void place() {
         List<OwnBid> beside = others.stream()
+                .filter(bid -> view.line(bid.id).all().contains(bid))
                 .limit(SHOWN_BESIDE)
                 .map(bid -> view.line(bid.id).bid(bid))
                 .toList();
@@ -199,9 +205,10 @@ final class Placing {
         if (wish.reference().isEmpty()) {
             return Optional.empty();
         }
-        return view.references()
-                .bidsWith(lot, wish.reference())
-                .filter(bid -> !set.contains(bid.id) && Finder.isLive(view.line(bid.id), bid))
+        Stream<Word> live =
+                view.references().bidsWith(lot, wish.reference()).filter(bid -> Finder.isLive(view.line(bid.id), bid));
+        return Stream.concat(live, Stream.ofNullable(stagedByMark.get(row.mark())))
+                .filter(bid -> !set.contains(bid.id))
                 .findFirst()
                 .map(bid -> wish.mistake(
                         "reference",

@@ -98,89 +98,39 @@ public record Plan(List<Step> steps, List<String> mistakes, Optional<String> dou
         }
 
         Step leftOut(Optional<String> why) {
-            return new Step(
-                    Action.LEAVE_OUT,
-                    lot,
-                    line,
-                    reference,
-                    from,
-                    latest,
-                    amount,
-                    quantity,
-                    deposit,
-                    beside,
-                    slips,
-                    why,
-                    ranksAnew);
+            return with(Action.LEAVE_OUT, from, beside, slips, why, ranksAnew);
         }
 
         Step with(Slip slip) {
-            List<Slip> all = Stream.concat(slips.stream(), Stream.of(slip)).toList();
-            return new Step(
+            return with(
                     action,
-                    lot,
-                    line,
-                    reference,
                     from,
-                    latest,
-                    amount,
-                    quantity,
-                    deposit,
                     beside,
-                    all,
+                    Stream.concat(slips.stream(), Stream.of(slip)).toList(),
                     whyLeftOut,
                     ranksAnew);
         }
 
         Step placedBeside(List<OwnBid> others) {
-            return new Step(
-                    action,
-                    lot,
-                    line,
-                    reference,
-                    from,
-                    latest,
-                    amount,
-                    quantity,
-                    deposit,
-                    others,
-                    slips,
-                    whyLeftOut,
-                    ranksAnew);
+            return with(action, from, others, slips, whyLeftOut, ranksAnew);
         }
 
         Step about(OwnBid bid) {
-            return new Step(
-                    action,
-                    lot,
-                    line,
-                    reference,
-                    Optional.of(bid),
-                    latest,
-                    amount,
-                    quantity,
-                    deposit,
-                    beside,
-                    slips,
-                    whyLeftOut,
-                    ranksAnew);
+            return with(action, Optional.of(bid), beside, slips, whyLeftOut, ranksAnew);
         }
 
         Step rankingAnew() {
-            return new Step(
-                    action,
-                    lot,
-                    line,
-                    reference,
-                    from,
-                    latest,
-                    amount,
-                    quantity,
-                    deposit,
-                    beside,
-                    slips,
-                    whyLeftOut,
-                    true);
+            return with(action, from, beside, slips, whyLeftOut, true);
+        }
+
+        private Step with(
+                Action what,
+                Optional<OwnBid> bid,
+                List<OwnBid> others,
+                List<Slip> all,
+                Optional<String> why,
+                boolean anew) {
+            return new Step(what, lot, line, reference, bid, latest, amount, quantity, deposit, others, all, why, anew);
         }
 
         @Override

@@ -4,6 +4,7 @@ import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
 import java.util.HashMap;
 import java.util.List;
@@ -195,8 +196,10 @@ final class Verdicts {
         if (step.action() == Action.WITHDRAW || word.isWithdrawal()) {
             return step.action() == Action.WITHDRAW && word.isWithdrawal();
         }
+        boolean isWholeBid = request instanceof Request.Book || step.action() == Action.PLACE;
         return word.amount.equals(step.ask())
                 && word.deposit.equals(step.deposit())
+                && !(isWholeBid && step.reference().isEmpty() && word.sealedMark != Entries.NO_MARK)
                 && view.references().fits(word, step.reference());
     }
 

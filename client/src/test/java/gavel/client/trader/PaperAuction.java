@@ -46,6 +46,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,6 +87,9 @@ final class PaperAuction {
     private long timeNs = Times.toNs(Instant.parse("2027-03-01T09:00:00Z"));
 
     private int machines;
+
+    /** The cents of entries that the key may be unable to read. */
+    private final Map<Entries, Long> plain = new HashMap<>();
 
     /** Of the listings from now on. */
     Edition rules;
@@ -172,7 +176,7 @@ final class PaperAuction {
                 .boxed()
                 .flatMap(lot -> standing(lot, upwards))
                 .map(bid -> listings.getLast().lots().get(bid.lot(0)).name() + " "
-                        + new Sealer(CLUSTER, id()).readBack(key, bid)[0] / 100)
+                        + plain.getOrDefault(bid, new Sealer(CLUSTER, id()).readBack(key, bid)[0]) / 100)
                 .sorted()
                 .toList();
     }
@@ -296,21 +300,13 @@ final class PaperAuction {
                     .forEach(word -> take(new Sent(id(), word.entry)));
         }
 
-        /** As a program that seals for itself does, or an earlier release. */
-        void seal(Way way, Draft draft) {
-            Setting setting = setting(way);
-            Planner.Planned planned = new Planner.Planned(
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    List.of(draft),
-                    List.of(),
-                    Map.of(),
-                    false,
-                    false,
-                    Optional.empty(),
-                    _ -> List.of());
-            var _ = carryOut(way, setting, place(), planned);
+        /** Stores and sends an entry that was sealed by other means, as by an earlier release. */
+        void send(Way way, String lot, Optional<Ask> ask, BiFunction<Sealer, Sealer.Bidder, Entries> seal) {
+            var _ = setting(way);
+            Entries entry = seal.apply(new Sealer(CLUSTER, id()), new Sealer.Bidder(key, 0));
+            ask.ifPresent(it -> plain.put(entry, it.price().cents()));
+            facts(id()).add(new Fact.Sealed(entry, lot, ask, "", Origin.ELSEWHERE));
+            Stream.of(new Sent(id(), entry)).forEach(way == Way.HELD ? held::add : PaperAuction.this::take);
         }
 
         List<String> mistakes(Request request, Slip.Kind... allowed) {

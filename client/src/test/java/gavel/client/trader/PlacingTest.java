@@ -234,6 +234,19 @@ class PlacingTest {
     }
 
     @Test
+    void theRowsOfAnotherMachinesBookThatMayYetCountAreBidsBesideANewOne() {
+        other.send(Way.HELD, book(wish("north", 40, ""), wish("north", 90, "a"), wish("south", 30, "")));
+        auction.held.removeIf(sent -> sent.entry().isCommit(0));
+        auction.arrive();
+        assertThat(main.mistakes(place("north", 20))).singleElement().asString().contains("bid of 90.00");
+        assertThat(main.mistakes(place(wish("north", 20, "a").onLine("3"))))
+                .singleElement()
+                .asString()
+                .contains("on line 2 has this reference");
+        assertThat(main.mistakes(place("south", 20))).isEmpty();
+    }
+
+    @Test
     void aBookFromTheFolderThatMayYetCountStopsSingleBidsOnItsLots() {
         main.send(Way.HELD, book(wish("north", 30, ""), wish("north", 20, "")));
         assertThat(main.mistakes(place("north", 20))).singleElement().asString().contains("set a book again");

@@ -17,8 +17,9 @@ import gavel.client.trader.PaperAuction.Way;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
-import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Rank;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -357,17 +358,15 @@ class TwoMachinesTest {
     }
 
     private void theLineWorksAfter(Runnable endOfTheft) {
-        Draft last = new Draft(
-                new LineId("north", Line.FIRST),
-                new Revision(Revision.MOST),
-                0,
-                Optional.of(new Ask(money(399), Optional.empty())),
-                money(500),
-                "",
-                Origin.ELSEWHERE,
-                Scope.LINE,
-                Optional.empty());
-        auction.machine().seal(Way.CONFIRMED, last);
+        auction.machine()
+                .send(
+                        Way.CONFIRMED,
+                        "north",
+                        Optional.empty(),
+                        (sealer, thief) -> sealer.seal(
+                                List.of(Sealer.Value.bid(
+                                        thief, 0, Line.FIRST, new Revision(Revision.MOST), 0, money(399), money(500))),
+                                new SecureRandom()));
         main.send(withdraw("north"));
         endOfTheft.run();
         main.keys.add(auction.key);
