@@ -48,10 +48,10 @@ public final class AuctionOption {
     /**
      * For bidding. A command may be the retry of one that left no trace, or whose success nobody saw, so its own words
      * are all that says which auction it is for. They are refused if they could ever have meant another. A cancelled
-     * auction of the same name is the same one, postponed.
+     * auction of the same name is the same one, postponed. Only a quorum can say which listing that is now.
      */
     public AuctionInfo meant(Client client, Trader trader) {
-        recall(client, trader);
+        listed.put(client, trader.auctions());
         AuctionInfo auction = open(client);
         if (auction.hasEnded()) {
             requireCurrent(client);

@@ -65,12 +65,7 @@ final class BookLife {
                 case 6 -> again(folder);
                 default -> set(folder, random.nextBoolean() ? pick(FAULTS) : Set.of());
             }
-            List<String> listed = Player.listed(player.run(pick(machines), "bid list --json"), "state", "acknowledged");
-            if (!(waits && listed.isEmpty())) {
-                assertThat(mayStand)
-                        .as(player::story)
-                        .contains(listed.stream().sorted().toList());
-            }
+            checkList(player.run(pick(machines), "bid list --json"));
         }
         again(pick(machines));
         player.deliver(Integer.MAX_VALUE);
@@ -80,6 +75,17 @@ final class BookLife {
                 .sorted()
                 .toList();
         assertThat(mayStand).as(player::story).contains(charged);
+    }
+
+    /** While a book of its folder may yet count, a list says so, and calls only some bids acknowledged. */
+    private void checkList(Ran list) {
+        List<String> listed =
+                Player.listed(list, "state", "acknowledged").stream().sorted().toList();
+        if (list.exit() == Exit.UNAVAILABLE.code()) {
+            assertThat(mayStand).as(player::story).anyMatch(book -> book.containsAll(listed));
+        } else if (!(waits && listed.isEmpty())) {
+            assertThat(mayStand).as(player::story).contains(listed);
+        }
     }
 
     /** There are so few amounts that a book shares many rows with those before it. */

@@ -109,7 +109,7 @@ class ChangedTermsTest {
         Wish row = Wish.of("south", new Money(30_100), Optional.empty(), "");
         AuctionInfo first = player.auction();
         Progress beforeItsCommit = (done, total) -> {
-            if (done == total && player.auction().id().equals(first.id())) {
+            if (done > 0 && player.auction().id().equals(first.id())) {
                 player.postpone("lot,reserve,deposit,highest\nsouth,1,500,300");
             }
         };
@@ -123,8 +123,9 @@ class ChangedTermsTest {
             assertThat(notSet.isRefusal()).isTrue();
         }
         player.resend(player.home);
-        assertThat(Player.listed(player.run(player.home, "bid list --json"), "state", "waiting"))
-                .containsExactly("south 100");
+        // A validator that has yet to hear of the cancellation may take the commit, so either amount may wait.
+        assertThat(Venue.json(player.run(player.home, "bid list --json").out()).findValuesAsText("state"))
+                .containsExactly("waiting");
     }
 
     private static Bids bids(Player player) {

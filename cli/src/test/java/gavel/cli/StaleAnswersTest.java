@@ -263,6 +263,8 @@ class StaleAnswersTest {
         covered.addAll(List.of(
                 "end",
                 "cancellation",
+                "finalState",
+                "readyValidators",
                 "fates",
                 "awaitsInheritance",
                 "status",

@@ -12,6 +12,7 @@ import gavel.protocol.api.Answers;
 import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Replies;
+import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.rehearsal.lies.ForwardingHost;
@@ -61,6 +62,8 @@ final class Weather implements SocketWatcher {
         LOST_READ,
         /** They answer nothing, and entries are held. */
         OUTAGE,
+        /** They do not list the auctions until the command has given up its first try. */
+        BRIEF,
         /** They refuse entries as too late, as a shard does that has its cut while another shard holds up the close. */
         TOO_LATE,
         /** They refuse entries as cut off by a cancellation. */
@@ -102,6 +105,7 @@ final class Weather implements SocketWatcher {
     private volatile CountDownLatch apart = new CountDownLatch(0);
     private volatile boolean hasEntry;
     private volatile boolean hasCommitted;
+    private volatile boolean hasRetried;
     private volatile Thread trader = Thread.currentThread();
     private volatile Duration ahead = Duration.ZERO;
     private Optional<Consumer<List<Held>>> holder = Optional.empty();
@@ -159,13 +163,14 @@ final class Weather implements SocketWatcher {
                 || (faults.contains(Fault.NO_READ_BACK) && hasEntry)
                 || (faults.contains(Fault.HALF_READ) && !(hasEntry && validator <= 2));
         boolean fails = (faults.contains(Fault.OUTAGE) && !address.startsWith("/v1/connection"))
+                || (faults.contains(Fault.BRIEF) && address.matches(Urls.AUCTIONS + "([?].*)?") && !isRetrying())
                 || (faults.contains(Fault.UNREAD) && address.matches(".*/(account-entries|status).*"))
                 || (unlisted && read.matches())
                 || (faults.contains(Fault.FEW_CONFIRM)
                         && validator > 2
                         && address.matches("/v1/auctions/\\w{64}(\\?.*)?"))
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
-        if (fails && traderIsIn("tryAgain")) {
+        if (fails && !faults.contains(Fault.BRIEF) && isRetrying()) {
             // It gives up now, as it would in the end.
             tellHolder(List.of());
         }
@@ -237,6 +242,7 @@ final class Weather implements SocketWatcher {
         Thread sender = Thread.currentThread();
         trader = sender;
         hasCommitted = false;
+        hasRetried = false;
         setHolder(Optional.of(held.andThen(_ -> sender.interrupt())));
         hasEntry = false;
         faults = wanted;
@@ -258,6 +264,13 @@ final class Weather implements SocketWatcher {
             hasCommitted = true;
         }
         return hasCommitted;
+    }
+
+    private boolean isRetrying() {
+        if (traderIsIn("tryAgain")) {
+            hasRetried = true;
+        }
+        return hasRetried;
     }
 
     private boolean traderIsIn(String method) {
