@@ -53,7 +53,8 @@ class LayersTest {
             "protocol.ledger.Command",
             "protocol.tally.Register",
             "protocol.tally.Standings",
-            "rehearsal.lies.HandSealer");
+            "rehearsal.lies.HandSealer",
+            "rehearsal.sim.cast.Drafting");
 
     private static final Pattern IMPORT = Pattern.compile("import (?:static )?gavel\\.([a-z0-9.]+\\.[A-Z]\\w*)");
 
