@@ -27,7 +27,7 @@ class LayersTest {
             "crypto", "field < group < sign < tdh2 < dkg",
             "protocol", ". market < quorum < api.Reason < bid lane < close < opening < tally ledger log < api < file",
             "core",
-                    "message < host < fetch < lane < repair < receipt < admission < bidding < close < tally < opening"
+                    "message < host < fetch < lane < repair < receipt < book < room < intake < bidding < close < tally < opening"
                             + " < log < recovery < refill < .",
             "sheet", ".",
             "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader",

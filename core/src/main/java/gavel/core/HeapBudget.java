@@ -1,10 +1,10 @@
 package gavel.core;
 
-import gavel.core.admission.Room;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.core.lane.SharedHeap;
+import gavel.core.room.Room;
 import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;

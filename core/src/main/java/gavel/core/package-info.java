@@ -7,8 +7,8 @@
  * <ol>
  *   <li>{@code message} is what processes send each other. {@code host} is the world and the process itself, and {@code
  *       fetch} asks one peer after another.
- *   <li>{@code lane}, {@code repair}, {@code receipt} and {@code admission} are the four jobs of bidding, and {@code
- *       bidding} wires them together for one auction.
+ *   <li>{@code lane}, {@code repair}, {@code receipt}, {@code book}, {@code room} and {@code intake} are the jobs of
+ *       bidding, and {@code bidding} wires them together for one auction.
  *   <li>{@code close} makes the cut, {@code tally} the result, and {@code opening} the amounts that the tally needs.
  *   <li>{@code log} orders the control log. {@code recovery} and {@code refill} bring a process back after a start.
  * </ol>

@@ -1,6 +1,6 @@
 package gavel.core.legacy;
 
-import gavel.core.admission.DepositCounter;
+import gavel.core.book.DepositCounter;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.SlotTable;

@@ -1,6 +1,5 @@
 package gavel.core.refill;
 
-import gavel.core.admission.Room;
 import gavel.core.bidding.Lanes;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
@@ -9,6 +8,7 @@ import gavel.core.lane.SharedHeap;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.OpeningMessage;
 import gavel.core.opening.Opening;
+import gavel.core.room.Room;
 import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.close.Cut;
 import gavel.protocol.ledger.Auction;

@@ -18,7 +18,6 @@ import static gavel.core.bidding.Batches.votes;
 
 import gavel.core.ManualHost;
 import gavel.core.NetworkedHost;
-import gavel.core.admission.Room;
 import gavel.core.close.Closing;
 import gavel.core.host.Self;
 import gavel.core.lane.SharedHeap;
@@ -26,6 +25,7 @@ import gavel.core.message.CloseMessage;
 import gavel.core.message.LaneMemory;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.Sender;
+import gavel.core.room.Room;
 import gavel.protocol.Edition;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;

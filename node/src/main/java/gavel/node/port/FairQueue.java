@@ -1,7 +1,7 @@
 package gavel.node.port;
 
-import gavel.core.admission.EqualParts;
-import gavel.core.admission.RoundRobin;
+import gavel.core.intake.EqualParts;
+import gavel.core.intake.RoundRobin;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;

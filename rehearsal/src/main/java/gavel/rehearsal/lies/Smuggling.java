@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Smuggling implements Deceit {
     /** The core must have no hook for a liar, so its verdicts on arriving entries are read by name. */
-    private static final String VERDICT = "gavel.core.admission.EntryQueue$Verdict";
+    private static final String VERDICT = "gavel.core.intake.EntryQueue$Verdict";
 
     /** With jobs this small, a lone entry gets one. Otherwise a core that keeps up checks all on its own thread, unseen. */
     private static final int SMALL_JOB = 8;

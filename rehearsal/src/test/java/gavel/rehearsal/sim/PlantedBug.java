@@ -82,7 +82,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "return number >= 0 ? AuctionKeys"),
             bug("a commit weighed for a key with no number", NOTHING_THROWS)
                     .on("small allowances")
-                    .in("core.admission.Book", "keys.add(commit.key(0))", "keys.find(commit.key(0))"),
+                    .in("core.book.Book", "keys.add(commit.key(0))", "keys.find(commit.key(0))"),
             bug("a vote before fsync", LOST_OR_FORKED)
                     .on(Scene.POWER_CUT)
                     .in(
