@@ -35,7 +35,8 @@ Reads and orders then move to the new connection. A request with entries fails i
 
 - **Idle clients** send nothing, and a long poll is not late until its wait is over. So a wait for a result can still sit on a dead connection for 5 s.
 - **In an overload** a connection that owes an answer gets under one ping a second. Handshakes go one at a time, 200 ms to 1 s apart, until one finds a death. A late pong doubles that connection's patience.
-- **On a slow line** bytes are counted below TLS, a pong may wait behind the largest body at 1 Mbit/s, and nothing is dialled while honest replies are arriving. Each replacement doubles the patience.
+- **On a slow line** bytes are counted below TLS, and nothing is dialled while honest replies are arriving. Each replacement doubles the patience.
+  A ping goes ahead of a body of over 1 KB. One that is behind such a body gets the time that all the client's unanswered bodies need at 256 kbit/s, so a connection that dies in the middle of a large book is found later.
 - **A liar** that falls silent and takes new connections gains at most five handshakes before the old limit of 15 s fails the request.
 
 ## The figures
@@ -43,14 +44,26 @@ Reads and orders then move to the new connection. A request with entries fails i
 | case | before | after |
 | --- | --- | --- |
 | a book through a desk, 10 s before the close, after the loss (one run) | failed after 15.1 s | confirmed in 1.7 s |
-| 14 dead connections, simulated at a 20 ms round trip | 15 to 30 s | all replaced within 1.5 s |
+| books of 1 and 300 rows, and two kinds of read, through a desk with 10 validators, twice each on a busy machine | not run | 1.3 to 2.1 s, against 0 to 1.4 s with no loss |
+| 14 dead connections, simulated at a 20 ms round trip | not run | all replaced within 1.5 s |
 | 14 ports that take 2 s for a pong or a handshake, for a minute, simulated | | none replaced, and at most 4 handshakes |
+
+Slow lines were made with nftables, which dropped what exceeded the rate, between the command line and four validators.
+
+| case | 5.0.0 | with the watch |
+| --- | --- | --- |
+| reading 2,000 bids at 2 Mbit/s | 9, 9 and 13 s; 4 dials each | 13, 9 and 9 s; 4 dials each |
+| sending a book of 2,000 at 1.6 Mbit/s | 10, 9 and 8 s; 4 dials each | 9, 8 and 9 s; 5, 6 and 4 dials |
+| the same at 512 kbit/s | unconfirmed after 37 and 50 s; 63 and 104 dials | unconfirmed after 51 s; 102 dials (the first version, one run) |
+
+The last row is an older fault, and is still open. By reading, the policy takes a notice that waits behind its own request for silence, sends copies, and hangs up on the uploads.
 
 ## Wrong guesses
 
+- A ping first got the time of its own connection's largest body at 1 Mbit/s. But requests to several validators share the line, and a connection that was dead before the request needs no such time.
 - At first a pong counted as an answer for the limit of 15 s, so a validator that answered only pings would have kept a request for ever.
 - The proof of an account was repeated like any read. A validator that hung up after each handshake would then have been dialled in a loop, since each new connection proves the account anew.
 
-Both were found by reading. Python opens a connection to its desk for each call, over the loopback, so it has none that could die. A browser keeps its own.
+All were found by reading. Python opens a connection to its desk for each call, over the loopback, so it has none that could die. A browser keeps its own.
 
 The tests are `SilenceWatchTest`, `DeadConnectionsTest` and `dead-connections.test.ts`.
