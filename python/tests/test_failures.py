@@ -6,10 +6,10 @@ from datetime import datetime, timedelta
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
+from types import SimpleNamespace
 from zoneinfo import ZoneInfo
 
 import pandas
-import polars
 import pytest
 
 from gavel_desk import BadInput, Declined, Desk, NeedsAttention, Unavailable, Unconfirmed
@@ -24,6 +24,11 @@ STEPS = [
 ]
 CURVE = pandas.DataFrame(STEPS)
 STALE = CURVE.assign(delivery_start=START - timedelta(days=1))
+
+
+def as_polars(rows):
+    """Debian has no polars, so this has the one method that is called."""
+    return SimpleNamespace(to_dicts=lambda: rows)
 
 
 class StandIn(BaseHTTPRequestHandler):
@@ -104,7 +109,7 @@ def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, 
         iter([]),
         pandas.DataFrame([["a", 1, 2]], columns=["lot", "amount", "amount"]),
         pandas.DataFrame([ROW])[[]],
-        polars.DataFrame([ROW]).lazy(),
+        SimpleNamespace(collect=None),
         None,
     ],
 )
@@ -124,7 +129,7 @@ def test_what_is_no_book_withdraws_nothing(server, auction, rows):
         CURVE.set_index("reference", append=True),
         CURVE.set_index(list(CURVE.columns)),
         CURVE.set_axis([7, 7]),
-        polars.DataFrame(STEPS),
+        as_polars(STEPS),
     ],
 )
 def test_a_frame_gives_the_same_rows_whatever_is_in_its_index(server, auction, frame):
@@ -147,7 +152,7 @@ def test_a_frame_gives_the_same_rows_whatever_is_in_its_index(server, auction, f
         (CURVE.set_index(STALE.delivery_start), "row 0 has the delivery_start 2027-03-02.*index has 2027-03-01"),
         (CURVE.drop(columns="lot").set_index([CURVE.lot, CURVE.reference.rename("lot")]), "row 0 has the lot first"),
         (CURVE.pivot(index="lot", columns="reference"), "several levels"),
-        (polars.DataFrame(STEPS).with_columns(price=1), "row 0, column price"),
+        (as_polars([STEPS[0] | {"price": 1}]), "row 0, column price"),
     ],
 )
 def test_nothing_in_a_frame_is_passed_over(server, auction, frame, cause):
