@@ -12,7 +12,15 @@ info:
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 
-    An instruction is dropped if its caller hangs up before it has a ticket, and before the desk has read the validators.
+    The desk stores and sends nothing of an instruction until a quorum has answered it. In an outage it waits in memory:
+
+    - **Without a ticket** it waits for 30 to 60 s. Status 503 then says that nothing was sent, and that nothing will be. It is dropped
+      if its caller hangs up first, but a caller that has no answer cannot know whether it had been sent by then.
+    - **With a ticket** it waits until the close, or until the desk stops, even if nobody asks for its answer. To give it up, call
+      `drop`, which says whether it is sure never to be sent. An auction's instructions with tickets are sent in the order in which they came.
+      At most 100 wait, with 400,000 rows in all, and a further one gets 409.
+
+    Either is dated from when it came, and gets 400 if the desk then finds an instruction for one of its bids that may be later.
 security: [{token: []}]
 paths:
   /api/proof:
@@ -122,11 +130,28 @@ paths:
   /api/answers/{ticket}:
     get:
       operationId: answer
-      summary: The answer to a call that gave a ticket. It can be collected once, within ten minutes.
+      summary: The answer to a call that gave a ticket. Collect it within ten minutes. Asking again may give 410.
       parameters: [{$ref: "#/components/parameters/ticket"}]
       responses:
         "200": {description: The answer., content: {application/json: {schema: {type: [object, array]}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/answers/{ticket}/drop:
+    post:
+      operationId: drop
+      summary: Gives up an instruction that is not sent yet. One that has failed is no longer listed afterwards.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      responses:
+        "200":
+          description: If it is `dropped`, nothing of it was or will be sent. Otherwise collect its answer.
+          content: {application/json: {schema: {type: object, required: [dropped], properties: {dropped: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/waiting:
+    get:
+      operationId: waiting
+      summary: The instructions with tickets that have had to wait for over 2 s and have not succeeded, oldest first.
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Waiting"}}}}}
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
@@ -149,7 +174,7 @@ components:
     Kind: {type: string, enum: [place, book, replace, withdraw, again]}
     SlipKind: {type: string, enum: [range, deposit, further, unread]}
     Row:
-      description: One bid, as text under the columns of a file. Error messages call the row by its `number`. A replacement is left out unless `ifLatest` is still the `latest` of its step.
+      description: One bid, as text under the columns of a file. Error messages call the row by its `number`.
       type: object
       required: [lot]
       properties:
@@ -159,8 +184,7 @@ components:
         deposit: {type: string}
         reference: {type: string}
         line: {type: string}
-        slot: {type: string}
-        ifLatest: {$ref: "#/components/schemas/Digest"}
+        slot: {description: As a saved list has it. It names no bid. A row that has it needs a line or a reference too., type: string}
         unreferenced: {description: The file's cell for the reference is empty. On a lot that has had a bid with none it means no bid that has one., type: boolean}
         delivery: {description: "A saved list's `border`, `eic`, `delivery_start` and `minutes`. A bid or replacement is refused if its lot has others.", type: object, additionalProperties: {type: string}}
         number: {type: integer}
@@ -173,10 +197,11 @@ components:
     Booked:
       description: Only a `confirmed` book is known to stand. An `unconfirmed` one counts whole or not at all. One that `needs_attention` does not stand as it was meant.
       type: object
-      required: [verdict, reasons, placed, changed, withdrawn, unchanged]
+      required: [verdict, reasons, notes, placed, changed, withdrawn, unchanged]
       properties:
         verdict: {type: string, enum: [confirmed, unconfirmed, needs_attention]}
         reasons: {type: array, items: {type: string}}
+        notes: {description: What is worth knowing even of a confirmed book. One says so if unchanged rows rank anew., type: array, items: {type: string}}
         commit: {$ref: "#/components/schemas/Digest"}
         placed: {type: integer}
         changed: {type: integer}
@@ -185,8 +210,8 @@ components:
     Form:
       description: |
         An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
-        To confirm a plan, send the same rows with every step's `latest` in `shown`. A replacement or withdrawal is then left out if a new
-        bid has taken the place of its own. Any other instruction sends nothing if a bid that it would override has changed.
+        To confirm a plan, send the same rows with every step's `latest` in `shown`. Nothing is then sent if a bid that it would override has
+        changed. Changes that were made by the instructions in `after` do not count, if those had tickets and ended within the last minute.
       type: object
       required: [kind, rows]
       properties:
@@ -194,6 +219,8 @@ components:
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         allow: {type: array, items: {type: string}}
         shown: {type: array, items: {$ref: "#/components/schemas/Digest"}}
+        id: {description: The name by which a later instruction's `after` can refer to it. The default is its ticket., type: string}
+        after: {type: array, items: {type: string}}
     Overview:
       type: object
       required: [account, board, auctions]
@@ -290,8 +317,9 @@ components:
     Change:
       description: A replacement or a withdrawal that has no receipt.
       type: object
-      required: [withdrawal, failed]
+      required: [slot, withdrawal, failed]
       properties:
+        slot: {$ref: "#/components/schemas/Digest"}
         withdrawal: {type: boolean}
         amount: {$ref: "#/components/schemas/Money"}
         quantity: {type: integer}
@@ -336,9 +364,9 @@ components:
         exposure: {$ref: "#/components/schemas/Money"}
     Step:
       type: object
-      required: [action, lot, line, reference, deposit, beside, slips]
+      required: [action, lot, line, reference, deposit, beside, slips, ranksAnew]
       properties:
-        action: {type: string, enum: [place, replace, keep, withdraw, repeat, pass_over, carry, leave_out]}
+        action: {type: string, enum: [place, replace, keep, withdraw, repeat, carry, leave_out]}
         lot: {type: string}
         line: {type: string}
         reference: {type: string}
@@ -350,6 +378,7 @@ components:
         beside: {type: array, items: {$ref: "#/components/schemas/Bid"}}
         slips: {type: array, items: {$ref: "#/components/schemas/Slip"}}
         whyLeftOut: {type: string}
+        ranksAnew: {description: Whether a book moves it unchanged from another line. That costs it its place in a tie., type: boolean}
     Slip:
       type: object
       required: [kind, id, message]
@@ -371,7 +400,7 @@ components:
       required: [step, verdict]
       properties:
         step: {$ref: "#/components/schemas/Step"}
-        verdict: {type: string, enum: [done, unconfirmed, refused, overridden, passed_over, waiting, left_out]}
+        verdict: {type: string, enum: [done, unconfirmed, refused, overridden, waiting, left_out]}
         bid: {$ref: "#/components/schemas/Bid"}
         why: {type: string}
     Pulse:
@@ -382,11 +411,24 @@ components:
         latest: {$ref: "#/components/schemas/Auction"}
     Ticket:
       type: object
-      required: [ticket, done, total]
+      required: [ticket, done, total, waiting]
       properties:
         ticket: {type: string}
         done: {type: integer}
         total: {type: integer}
+        waiting: {description: Whether it is an instruction of which nothing is stored or sent yet., type: boolean}
+    Waiting:
+      description: The `rows` are the first few of its `size`. One that is no longer `waiting` is being sent or has failed, and its ticket gives the answer for as long as it is listed.
+      type: object
+      required: [ticket, id, auction, kind, size, rows, waiting]
+      properties:
+        ticket: {type: string}
+        id: {type: string}
+        auction: {$ref: "#/components/schemas/Digest"}
+        kind: {$ref: "#/components/schemas/Kind"}
+        size: {type: integer}
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        waiting: {type: boolean}
     Problem:
       description: The `slips` are the kinds that would have to be allowed.
       type: object

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
-import { button, change, choice, press, row, see, text, type } from "./pages.ts";
+import { button, change, choice, press, row, see, text, type, withdraw } from "./pages.ts";
 
 const NAMES = ["north", "south", "east", "west"];
 const lots = (deposit: number) => NAMES.map((lot) => `${lot},1000,${deposit},100,4000`);
@@ -78,43 +78,39 @@ test("the desk says that bids wait in an auction that it does not show", async (
   await Promise.all([cancel("east"), cancel("west")]);
 });
 
-test("a change that is given just after a postponement is the last word in the new listing", async () => {
+test("a change that meets a postponement is refused, and is given in the new listing before the rest is placed again", async () => {
   const first = await market.list("late", "+1h", LOTS);
-  await send("hydro", first, "north,2010", "south,2020");
-  const [replacing, withdrawing] = await Promise.all([market.openAt(first, address), market.openAt(first, address)]);
-  await Promise.all([change(replacing, "north"), change(withdrawing, "south")]);
-  await replacing.getByLabel("New amount").fill("1210");
+  await send("hydro", first, "north,2010", "south,2020", "east,2030");
+  const desk = await market.openAt(first, address);
+  await change(desk, "north");
+  await desk.getByLabel("New amount").fill("1210");
+  await desk.route(/\/bids\?/, () => {});
   const second = await postpone("late", 2);
-  await press(replacing, "Replace");
-  await see(replacing, /went to its new listing.*replacement at 1,210.00 on north in late has a verified receipt/s);
-  // This page has heard of the postponement, and the other most likely had not.
-  await button(withdrawing, "Go to the new listing").or(row(withdrawing, "Cancelled")).first().waitFor();
-  await press(withdrawing, "Withdraw");
-  await see(withdrawing, /withdrawal.* on south in late has a verified receipt/);
+  await press(desk, "Replace");
+  await see(desk, /^Nothing was sent or stored.*late was cancelled/s);
+  assert.deepEqual(await market.standing("hydro", second), []);
+
+  await desk.unrouteAll();
+  await press(desk, "Go to the new listing");
+  await change(desk, "north");
+  await desk.getByLabel("New amount").fill("1210");
+  await press(desk, "Place again");
+  await row(desk, "1,210.00", "Sealed").waitFor();
+  await withdraw(desk, "south");
+  await see(desk, /withdrawal.* on south in late has a verified receipt/);
   await market.bid(market.bareKey("hydro"), second, "again");
-  assert.deepEqual(await market.standing("hydro", second), ["north 1210.00"]);
+  assert.deepEqual(await market.standing("hydro", second), ["east 2030.00", "north 1210.00"]);
   await cancel("late");
 });
 
-test("a withdrawal from a cancelled listing is unconfirmed, and a desk with no page takes it to the next", async () => {
-  const first = await market.list("fog", "+1h", LOTS);
-  await send("hydro", first, "north,2010", "south,2020");
-  const desk = await market.openAt(first, address);
+test("a dialog that is open when its auction is cancelled has nothing left to change", async () => {
+  const auction = await market.list("fog", "+1h", LOTS);
+  await send("hydro", auction, "south,2020");
+  const desk = await market.openAt(auction, address);
   await change(desk, "south");
   await cancel("fog");
-  await press(desk, "Withdraw");
-  await see(desk, /No receipt yet: 1.*another machine may place the bid again/s);
-  await desk.close();
-  await assert.rejects(market.bid("hydro", first, "replace", "north", "1210"), /Not confirmed/);
-  const second = await market.list("fog", "+2h", LOTS);
-  const other = market.bareKey("hydro");
-  // It exits with 1 if the desk overrides one of its copies before it has ended.
-  await market.bid(other, second, "again").catch((error) => assert.match(String(error), /later instruction/));
-  const deadline = AbortSignal.timeout(PROMPTLY.timeout);
-  while ((await market.standing(other, second)).join() !== "north 1210.00") {
-    deadline.throwIfAborted();
-  }
-  await cancel(second);
+  await desk.getByText("You now have no bid on south").waitFor(PROMPTLY);
+  assert.ok(await button(desk, "Withdraw").isDisabled());
 });
 
 test("the client and the command give a named step one line, through postponements", async () => {

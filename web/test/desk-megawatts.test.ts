@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
-import { NEW_AMOUNTS, press, row, see, text, upload } from "./pages.ts";
+import { button, NEW_AMOUNTS, press, row, see, text, unsent, upload } from "./pages.ts";
 
 const BOOK = "My whole book";
 const LOTS = [
@@ -122,13 +122,54 @@ test("an open dialog takes nothing from the step that another machine's book put
   const desk = await market.openAt(auction, address);
   await press(desk, "Change the bid of 20.00 on first");
   await desk.getByLabel("New price").fill("21");
-  await market.bid(market.bareKey("hydro"), auction, "set", book("first,31,10,", "first,9,90,"));
-  await see(desk, "90 MW at 9.00");
+  await market.bid(market.bareKey("hydro"), auction, "set", book("first,40,5,", "first,9,90,", "first,20,20,"));
+  await see(desk, "That has changed since you opened this");
   assert.equal(await desk.getByLabel("New quantity").inputValue(), "20");
-  await press(desk, "Replace");
-  await see(desk, /Check before you send|Nothing was sent/);
-  assert.deepEqual(await market.standing("hydro", auction), ["first 31.00", "first 9.00"]);
+  assert.ok((await button(desk, "Replace").isDisabled()) && (await button(desk, "Withdraw").isDisabled()));
+  await desk.screenshot({ path: "/tmp/desk/dialog.png" });
+  await press(desk, "20 MW at 20.00");
+  await press(desk, "Withdraw");
+  await see(desk, "The withdrawal of 20 MW at 20.00");
+  assert.deepEqual(await market.standing("hydro", auction), ["first 40.00", "first 9.00"]);
   await market.gavel("exchange", "cancel", "moved", "--reason", "Done");
+});
+
+test("nor does it withdraw that step before the page has heard of the book, though it may one that the book left", async () => {
+  const auction = await list("unheard", "+95m");
+  const numbered = (...rows: string[]) => market.file("lines.csv", ["lot,amount,quantity,line", ...rows]);
+  await market.bid("hydro", auction, "set", numbered("first,35,70,1", "first,25,50,2", "second,8,10,1"));
+  const desk = await market.openAt(auction, address);
+  await press(desk, "Change the bid of 25.00 on first");
+  await desk.route(/\/(bids\?|pulse)/, () => {});
+  const steps = ["first,45,10,1", "first,35,70,2", "first,25,50,3", "second,8,10,1"];
+  await market.bid(market.bareKey("hydro"), auction, "set", numbered(...steps));
+  await press(desk, "Withdraw");
+  await see(desk, /^Nothing was sent or stored.*on first have changed/s);
+  assert.equal(await desk.getByLabel("Confirm").count(), 0);
+  await press(desk, "Change the bid of 8.00 on second");
+  await desk.getByLabel("New price").fill("7");
+  await press(desk, "Replace");
+  await see(desk, "The replacement for 10 MW at 7.00 on second");
+  assert.deepEqual(await market.standing("hydro", auction), [
+    "first 25.00",
+    "first 35.00",
+    "first 45.00",
+    "second 7.00",
+  ]);
+  await market.gavel("exchange", "cancel", "unheard", "--reason", "Done");
+});
+
+test("the preview of a book says which unnamed steps would rank anew", async () => {
+  const auction = await list("ranked", "+97m");
+  await market.bid("hydro", auction, "set", book("first,30,10,", "first,20,20,", "second,5,5,"));
+  const desk = await market.openAt(auction, address);
+  await upload(desk, book("first,20,20,", "second,5,5,"), BOOK);
+  await see(desk, "1 unchanged step will move to another line and rank anew in a tie, on first.");
+  await row(desk, "20 MW at 20.00", "ranks anew").waitFor();
+  await desk.screenshot({ path: "/tmp/desk/book.png", fullPage: true });
+  await press(desk, "Set the book of 2 bids");
+  await see(desk, /Your book of 2 bids.*receipt.\s+It withdrew 10 MW at 30.00 on first.\s+1 .*rank anew/s);
+  await market.gavel("exchange", "cancel", "ranked", "--reason", "Done");
 });
 
 test("a new price in an outage keeps the megawatts of the change before it", async () => {
@@ -142,13 +183,17 @@ test("a new price in an outage keeps the megawatts of the change before it", asy
   signal("SIGSTOP");
   try {
     await press(desk, "Replace");
-    await row(desk, "70 MW at 30.00", "replacement pending").waitFor();
+    await unsent(desk, "to 10 MW at 30").waitFor();
     await press(desk, "Change the bid of 30.00 on first");
     assert.equal(await desk.getByLabel("New quantity").inputValue(), "10");
-    await see(desk, "Your change to 10 MW at 30.00 has no receipt yet");
+    await see(desk, "You have since changed it to 10 MW at 30.");
+    await desk.getByLabel("New price").fill("12");
+    await press(desk, "Replace");
+    await unsent(desk, "to 10 MW at 12").waitFor();
   } finally {
     signal("SIGCONT");
   }
+  await row(desk, "10 MW at 12.00", "Sealed").waitFor();
   await market.gavel("exchange", "cancel", "cut", "--reason", "Done");
 });
 

@@ -5,6 +5,7 @@ import type { Locator, Page } from "playwright-core";
 import type { Hex } from "../src/client/index.ts";
 import { Market } from "./market.ts";
 import {
+  addFurther,
   button,
   change,
   drop,
@@ -16,6 +17,7 @@ import {
   see,
   text,
   type,
+  unsent,
   upload,
   WITHDRAWALS,
   withdraw,
@@ -148,11 +150,13 @@ test("a corrected file is not called new, and both amounts stand only if the tra
   const desk = await openAt(second);
   await send(desk, "east,3100");
   await upload(desk, bids("east,1300"));
+  await see(desk, /^Nothing was sent or stored.*press Change beside it.*Add a further bid/s);
+  assert.doesNotMatch(await text(desk), /gavel bid|--line/);
+  await addFurther(desk, "east", "1300");
   await row(desk, "1,300.00", "Beside your 3,100.00").waitFor();
-  assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
-  await desk.getByLabel("I want both to stand").check();
   await press(desk, "Seal and send 1 bid");
   await row(desk, "east", "1,300.00", "Sealed").waitFor();
+  await row(desk, "east", "3,100.00", "Sealed").waitFor();
 });
 
 test("names stay text, a long one hides nothing, and a file's error comes into view", async () => {
@@ -224,42 +228,46 @@ test("the desk re-prices and withdraws from a file, after a preview", async () =
   await market.gavel("exchange", "cancel", "repriced", "--reason", "Done");
 });
 
-test("without a quorum the desk says so, goes on taking instructions, and sends them again", async () => {
+test("without a quorum the desk says so, goes on taking instructions, and sends them in order afterwards", async () => {
   const desk = await openAt(first);
-  await send(desk, "north,1900", "east,1800");
+  await send(desk, "north,1900", "east,1800", "west,1500");
   (await market.freezer([3, 4]))("SIGKILL");
   await desk.getByText("lost their quorum").waitFor(PROMPTLY);
 
+  await replace(desk, "north", "1100");
+  await unsent(desk, "Re-price north to 1100").waitFor();
   await withdraw(desk, "north");
-  await row(desk, "north", "Sealed, withdrawal pending").waitFor();
-  await see(desk, "may still win at its old amount");
   await type(desk, "south", "1200");
   await press(desk, "Seal and send 1 bid");
-  await row(desk, "south", "No receipt yet").waitFor();
-  // Both are still on their way, which holds up neither the form nor a file.
-  assert.equal(await desk.getByRole("progressbar").count(), 2);
-  assert.ok(await button(desk, "Preview").isVisible());
+  await unsent(desk, "Bid 1200 on south").waitFor();
+  await addFurther(desk, "south", "1250");
+  await see(desk, "It leaves out 3 instructions not sent yet");
+  await press(desk, "Seal and send 1 bid");
   await drop(desk, "prices.csv", "lot,amount", "east,1700");
   await press(desk, NEW_AMOUNTS);
   await press(desk, "Re-price 1 bid");
-  await row(desk, "east", "1,800.00", "replacement pending").waitFor();
-  await row(desk, "east", "1,700.00", "No receipt yet").waitFor();
-  await drop(desk, "book.csv", "lot,amount", "east,1600");
-  await press(desk, "My whole book");
-  await press(desk, "Set the book of 1 bid");
-  await see(desk, "That book will never count");
-  // Once the requests have given up, only the desk itself can send them again.
-  await desk.getByText("No receipt yet: 1").nth(2).waitFor();
-  await see(desk, "Not withdrawn yet in first: north.");
-  assert.doesNotMatch(await text(desk), /^(Withdrawn|Sealed|Re-priced) in|Connection refused/m);
-  await desk.getByLabel("Lot", { exact: true }).fill("w");
+  await withdraw(desk, "west");
+  await see(desk, "Not sent yet: 6 instructions");
+  await press(desk, "Drop: Withdraw from west");
+  await see(desk, /^Nothing was sent or stored.\s+It was dropped/);
+  await press(desk, "Dismiss");
+
+  await desk.setViewportSize(PHONE.viewport);
+  await desk.screenshot({ path: "/tmp/desk/outage.png", fullPage: true });
+  assert.equal(await desk.locator(".notice").count(), 2, "the outage is told once, and so is what waits");
+  assert.doesNotMatch(await text(desk), /Connection refused|pending/);
 
   await market.gavel("cluster", "up");
-  await row(desk, "north", "Withdrawn").waitFor();
-  await row(desk, "south", "Sealed").waitFor();
-  await row(desk, "east", "1,800.00", "Replaced").waitFor();
-  await desk.getByText("No receipt yet").first().waitFor({ state: "detached" });
+  await unsent(desk).first().waitFor({ state: "detached" });
+  await desk.getByRole("progressbar").first().waitFor({ state: "detached" });
+  await desk.screenshot({ path: "/tmp/desk/after.png", fullPage: true });
+  await see(desk, "The withdrawal of 1,100.00 on north in first has a verified receipt");
+  assert.deepEqual(await market.standing("hydro", first), [
+    "east 1700.00",
+    "south 1200.00",
+    "south 1250.00",
+    "west 1500.00",
+  ]);
+  await row(desk, "north", "1,100.00", "Withdrawn").waitFor();
   await desk.getByText("lost their quorum").waitFor({ state: "detached" });
-  await desk.waitForRequest(/\/pulse/);
-  assert.ok(await desk.getByText("That book will never count").isVisible());
 });

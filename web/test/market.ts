@@ -102,17 +102,21 @@ export class Market {
 
   /** The lots and amounts of the bids that count or may, sorted. */
   async standing(folder: string, auction: Hex): Promise<string[]> {
-    const bids: Record<string, string>[] = JSON.parse(await this.bid(folder, auction, "list", "--json"));
+    // The command also lists them when its exit code says that one does not compete, or is unconfirmed.
+    const listed = await this.bid(folder, auction, "list", "--json").catch((error) =>
+      error.stdout?.startsWith("[") ? error.stdout : Promise.reject(error),
+    );
+    const bids: Record<string, string>[] = JSON.parse(listed);
     return bids
       .filter(({ state }) => state === "acknowledged" || state === "unconfirmed")
       .map(({ lot, amount }) => `${lot} ${amount}`)
       .sort();
   }
 
-  async killDesk(account: string): Promise<void> {
+  async killDesk(account: string, signal: NodeJS.Signals = "SIGKILL"): Promise<void> {
     const desk = this.servers.findLast(({ folder }) => folder === account);
     assert.ok(desk);
-    desk.child.kill("SIGKILL");
+    desk.child.kill(signal);
     await once(desk.child, "exit");
   }
 

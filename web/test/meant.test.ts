@@ -9,6 +9,7 @@ import { type Entry, type Hex, Validator } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { Market } from "./market.ts";
 import {
+  addFurther,
   button,
   change,
   NEW_AMOUNTS,
@@ -17,6 +18,7 @@ import {
   replace,
   row,
   see,
+  text,
   type,
   upload,
   WITHDRAWALS,
@@ -58,23 +60,23 @@ afterEach(async () => {
 });
 after(() => market.close());
 
-test("a re-price leaves out a bid that has changed since the preview, and sends the rest", async () => {
+test("a re-price sends nothing if a bid has changed since the preview, and is previewed again", async () => {
   const { auction, desk } = await deskWith("priced", "north,2800", "south,1400");
   await upload(desk, bids("north,2800", "south,1450"), NEW_AMOUNTS);
   await row(desk, "1,400.00", "1,450.00").waitFor();
   await market.bid("hydro", auction, "replace", "north", "700");
   await press(desk, "Re-price 2 bids");
-  await see(desk, "Left out: 1");
-  assert.deepEqual(await standing(auction), ["north 700.00", "south 1450.00"]);
+  await see(desk, /^Nothing was sent or stored.*on north have changed/s);
+  assert.deepEqual(await standing(auction), ["north 700.00", "south 1400.00"]);
 
   // A script that never stops cannot keep the trader from having the last word.
-  await press(desk, "Preview those left out");
   await row(desk, "700.00", "2,800.00").waitFor();
-  await see(desk, "even if the bids change before you send them");
+  await see(desk, "even if the bids change before you send it");
   await market.bid("hydro", auction, "replace", "north", "701");
-  await press(desk, "Re-price 1 bid");
-  await see(desk, "The replacement at 2,800.00 on north");
+  await press(desk, "Re-price 2 bids");
+  await see(desk, "verified receipt: 2 of 2 bids");
   assert.deepEqual(await standing(auction), ["north 2800.00", "south 1450.00"]);
+  assert.doesNotMatch(await text(desk), /Nothing was sent/);
 });
 
 test("an unchanged row does not bring back a bid that another machine has withdrawn since the preview", async () => {
@@ -84,22 +86,25 @@ test("an unchanged row does not bring back a bid that another machine has withdr
   await row(desk, "north", "Same amount").waitFor();
   await market.bid(market.bareKey("hydro"), auction, "withdraw", "north");
   await press(desk, "Re-price 2 bids");
-  await see(desk, "Left out: 1");
-  assert.deepEqual(await standing(auction), ["south 1450.00"]);
-  assert.equal(await button(desk, "Preview those left out").count(), 0);
+  await see(desk, /^Nothing was sent or stored.*north.*withdrawn/s);
+  assert.deepEqual(await standing(auction), ["south 1400.00"]);
 });
 
-test("a file of withdrawals takes its bids out, whatever they have become since the preview", async () => {
+test("a file of withdrawals shows what a bid has become since the preview, and then takes it out", async () => {
   const { auction, desk } = await deskWith("gone", "north,2800", "south,1400", "east,1500");
   await upload(desk, bids("north,", "south,"), WITHDRAWALS);
   await see(desk, "Check before you send");
   await market.bid(market.bareKey("hydro"), auction, "replace", "north", "900");
   await press(desk, "Withdraw 2 bids");
+  await see(desk, "on north have changed");
+  assert.deepEqual(await standing(auction), ["east 1500.00", "north 900.00", "south 1400.00"]);
+  await desk.getByRole("table", { name: "Preview" }).getByText("900.00").waitFor();
+  await press(desk, "Withdraw 2 bids");
   await see(desk, "verified receipt: 2 of 2 bids");
   assert.deepEqual(await standing(auction), ["east 1500.00"]);
 });
 
-test("but not a new bid that has taken the place of one", async () => {
+test("nor does it take out unseen a new bid that has taken the place of one", async () => {
   const { auction, desk } = await deskWith("taken", "north,2800");
   await upload(desk, bids("north,"), WITHDRAWALS);
   await see(desk, "Check before you send");
@@ -107,7 +112,7 @@ test("but not a new bid that has taken the place of one", async () => {
   await market.bid(other, auction, "withdraw", "north");
   await market.bid(other, auction, "place", "north", "1900", "--reference", "new");
   await press(desk, "Withdraw 1 bid");
-  await see(desk, /Not withdrawn in taken: north|Nothing was sent/);
+  await see(desk, "Nothing was sent");
   assert.deepEqual(await standing(auction), ["north 1900.00"]);
 });
 
@@ -117,9 +122,8 @@ test("a withdrawal file's row for a bid that is gone leaves the next bid on its 
   await market.bid("hydro", auction, "set", file("north,1100,old"));
   await market.bid("hydro", auction, "set", file("north,1300,new"));
   await upload(desk, file("north,1100,old"), WITHDRAWALS);
-  await press(desk, "Withdraw 2 bids");
-  await see(desk, "verified receipt");
-  assert.deepEqual(await standing(auction), ["north 1300.00"]);
+  await see(desk, /^Nothing was sent or stored.*Row 2/s);
+  assert.deepEqual(await standing(auction), ["north 1300.00", "south 1400.00"]);
 });
 
 test("a withdrawal file's row with only a lot ends a bid that is on its way there", async () => {
@@ -140,7 +144,7 @@ test("a book withdraws no bid that its preview did not show, until the trader ha
   await see(desk, "Check before you send");
   await market.bid(market.bareKey("hydro"), auction, "place", "west", "1900");
   await press(desk, "Set the book of 1 bid");
-  await see(desk, /verified receipt|on west have changed since the preview/);
+  await see(desk, /verified receipt|on west have changed/);
   assert.deepEqual(await standing(auction), ["north 2800.00", "west 1900.00"]);
   await row(desk, "west", "1,900.00", "No bid").waitFor();
   await press(desk, "Set the book of 1 bid");
@@ -154,9 +158,10 @@ test("an open desk shows within seconds what another machine does, in its dialog
   await see(desk, "Your bid of 2,800.00 on north");
   await market.bid(market.bareKey("hydro"), auction, "replace", "north", "1210");
   // The page's own reads are at least 45 s apart.
-  await desk.getByRole("dialog").getByText("On north you now have 1,210.00").waitFor({ timeout: 30_000 });
+  await desk.getByRole("dialog").getByText("That has changed").waitFor({ timeout: 30_000 });
+  assert.ok(await button(desk, "Withdraw").isDisabled());
+  await press(desk, "1,210.00");
   await press(desk, "Withdraw");
-  await press(desk, "Withdraw 1 bid");
   await see(desk, "The withdrawal of 1,210.00 on north");
 });
 
@@ -167,7 +172,7 @@ test("a dialog does not override a change that its table has yet to show", async
   await desk.route(/\/bids\?/, () => {});
   await market.bid("hydro", auction, "replace", "north", "1100");
   await press(desk, "Replace");
-  await button(desk, "Preview those left out").waitFor();
+  await see(desk, /^Nothing was sent or stored.*on north have changed/s);
   assert.deepEqual(await standing(auction), ["north 1100.00"]);
 });
 
@@ -179,6 +184,8 @@ test("but it may correct the page's own last change at once", async () => {
   await replace(desk, "north", "1090");
   await see(desk, "The replacement at 1,090.00");
   assert.deepEqual(await standing(auction), ["north 1090.00"]);
+  await withdraw(desk, "north");
+  await see(desk, "The withdrawal of 1,090.00");
 });
 
 test("a change that was stopped is reported even if the next one comes before its preview", async () => {
@@ -208,8 +215,13 @@ test("the advice for a withdrawn bid that is typed again, and for a row that fit
   await see(desk, "verified receipt");
   await type(desk, "north", "2800");
   await see(desk, "give it a new reference");
-  const slot = await row(desk, "south", "1,500.00").locator("code").innerText();
-  await upload(desk, market.file("slots.csv", ["lot,amount,slot", `south,1450,${slot}`]), NEW_AMOUNTS);
+  const choose = (...lines: string[]) => upload(desk, market.file("changes.csv", lines), NEW_AMOUNTS);
+  const cells = row(desk, "south", "1,500.00").getByRole("cell");
+  await choose("lot,amount,slot", `south,1450,${await cells.locator("code").innerText()}`);
+  await see(desk, "a slot names no bid");
+  await choose("lot,amount", "south,1450");
+  await see(desk, "name one by its lot and its line");
+  await choose("lot,amount,line", `south,1450,${await cells.nth(1).innerText()}`);
   await press(desk, "Re-price 1 bid");
   await see(desk, "The replacement at 1,450.00");
   assert.deepEqual(await standing(auction), ["south 1400.00", "south 1450.00"]);
@@ -226,13 +238,30 @@ test("a file that was saved again after it was chosen is not blamed on the desk"
 
 test("consent to a second bid covers only the bids that the preview warned of", async () => {
   const { auction, desk } = await deskWith("beside", "north,1400");
-  await upload(desk, bids("north,1500", "west,1600"));
+  await upload(desk, market.file("further.csv", ["lot,amount,line", "north,1400,2", "west,1600,2"]));
   await desk.getByLabel("I want both to stand").check();
-  await market.bid("hydro", auction, "place", "west", "2700");
+  await market.bid("hydro", auction, "place", "west", "1600");
   await press(desk, "Seal and send 2 bids");
   await see(desk, "Nothing was sent");
-  assert.deepEqual(await standing(auction), ["north 1400.00", "west 2700.00"]);
-  await row(desk, "west", "Beside your 2,700.00").waitFor();
+  assert.deepEqual(await standing(auction), ["north 1400.00", "west 1600.00"]);
+  await row(desk, "west", "Beside your 1,600.00").waitFor();
+  assert.ok(await button(desk, "Seal and send 2 bids").isDisabled());
+});
+
+test("a further bid takes a free line, and asks if another machine has just put a bid there", async () => {
+  const { auction, desk } = await deskWith("lined", "north,1400");
+  await desk.route(/\/bids\?/, () => {});
+  await market.bid("hydro", auction, "place", "north", "1700", "--line", "2");
+  await addFurther(desk, "north", "1500");
+  await see(desk, "Line 2 of north has your bid of 1,700.00");
+  assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
+  await desk.unrouteAll();
+  await desk.reload();
+  await row(desk, "1,700.00").waitFor();
+  await addFurther(desk, "north", "1500");
+  await press(desk, "Seal and send 1 bid");
+  await see(desk, "verified receipt: 1 of 1 bid");
+  assert.deepEqual(await standing(auction), ["north 1400.00", "north 1500.00", "north 1700.00"]);
 });
 
 test("'I mean it' for a price does not cover a bid that another machine has placed on the lot since", async () => {
@@ -241,13 +270,8 @@ test("'I mean it' for a price does not cover a bid that another machine has plac
   await desk.getByLabel("I mean it").check();
   await send(market.bareKey("hydro"), auction, "north,1400");
   await press(desk, "Seal and send 1 bid");
-  await row(desk, "4,400.00", "Beside your 1,400.00").waitFor();
+  await see(desk, /^Nothing was sent or stored.*already have a bid of 1400.00/s);
   assert.deepEqual(await standing(auction), ["north 1400.00", "south 1400.00"]);
-  await desk.getByLabel("I mean it").check();
-  assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
-  await desk.getByLabel("I want both to stand").check();
-  await press(desk, "Seal and send 1 bid");
-  await see(desk, "verified receipt: 1 of 1 bid");
 });
 
 test("whoever has a stopped desk's port gets no token or amount from an open page, and is not believed", async (t) => {

@@ -19,6 +19,17 @@ export async function type(page: Page, lot: string, amount: string) {
   await press(page, "Preview");
 }
 
+export async function addFurther(page: Page, lot: string, amount: string) {
+  await page.getByLabel("Lot", { exact: true }).fill(lot);
+  await page.getByLabel("Amount", { exact: true }).fill(amount);
+  await page.getByLabel("Add a further bid").check();
+  await press(page, "Preview");
+}
+
+/** The instructions that the page shows as not sent yet. */
+export const unsent = (page: Page, hasText = "") =>
+  page.getByRole("list", { name: "Not sent yet" }).getByRole("listitem").filter({ hasText });
+
 /** What the desk may be told that a file holds. */
 export const [NEW_BIDS, NEW_AMOUNTS, WITHDRAWALS] = ["New bids", "New amounts for my bids", "Bids to withdraw"];
 

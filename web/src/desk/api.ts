@@ -52,7 +52,7 @@ export interface OwnBid {
   status?: RowStatus;
   reason?: Reason;
   /** A later instruction for it that has no receipt. */
-  change?: { withdrawal: boolean; amount?: string; quantity?: number; failed: boolean; reason?: Reason };
+  change?: { slot: Hex; withdrawal: boolean; amount?: string; quantity?: number; failed: boolean; reason?: Reason };
   remark?: string;
 }
 
@@ -79,9 +79,6 @@ export interface Row {
   deposit?: string;
   reference?: string;
   line?: string;
-  slot?: string;
-  /** A replacement is left out unless this is still the bid's latest entry. */
-  ifLatest?: Hex;
 }
 
 /** One instruction. For `again` the rows are the bids to leave out. */
@@ -90,18 +87,32 @@ export interface Form {
   rows: Row[];
   /** The ids of the slips that the trader means. */
   allow?: string[];
-  /** The `latest` of its preview's steps, so that it overrides no bid that the trader has not seen. */
+  /** The latest entries on its lines as the page showed them, so that it overrides no bid that the trader has not seen. */
   shown?: Hex[];
+  /** The ids of the earlier instructions that the page showed in place of their entries. */
+  after?: string[];
+  id?: string;
+}
+
+/** An instruction that has had to wait, and has not succeeded. It has only the first of its rows. */
+export interface Waiting extends Pick<Form, "kind" | "rows"> {
+  ticket: string;
+  id: string;
+  auction: Hex;
+  size: number;
+  /** False once it is being sent, or has failed. */
+  waiting: boolean;
 }
 
 export interface Slip {
-  kind: "range" | "deposit" | "further" | "unread" | "twice";
+  /** The last two are the page's own. */
+  kind: "range" | "deposit" | "further" | "unread" | "twice" | "in_place";
   id: string;
   message: string;
 }
 
 export interface Step {
-  action: "place" | "replace" | "keep" | "withdraw" | "repeat" | "pass_over" | "carry" | "leave_out";
+  action: "place" | "replace" | "keep" | "withdraw" | "repeat" | "carry" | "leave_out";
   lot: string;
   line: string;
   reference: string;
@@ -113,6 +124,8 @@ export interface Step {
   beside: OwnBid[];
   slips: Slip[];
   whyLeftOut?: string;
+  /** Whether a book moves it, unchanged, from another line. */
+  ranksAnew: boolean;
 }
 
 export interface Plan {
@@ -123,7 +136,7 @@ export interface Plan {
   exposure?: string;
 }
 
-export type Verdict = "done" | "unconfirmed" | "refused" | "overridden" | "passed_over" | "waiting" | "left_out";
+export type Verdict = "done" | "unconfirmed" | "refused" | "overridden" | "waiting" | "left_out";
 
 export interface Outcome {
   auction: Auction;
@@ -154,6 +167,9 @@ export interface Award {
 }
 
 export interface Progress {
+  ticket: string;
+  /** Whether nothing of it is stored or sent yet, so that it can be dropped. */
+  waiting: boolean;
   done: number;
   total: number;
 }
@@ -167,15 +183,21 @@ export class Declined extends Error {
     readonly why: "mistake" | "refusal" | "outage",
     /** Whether a book was sent, and will never count. */
     readonly unsetBook = false,
+    /** Whether consent was all that it lacked, or a part of that. */
+    readonly hasSlips = false,
   ) {
     super(message);
   }
 }
 
+/** No desk that knows this page has answered. */
+export class Unreachable extends Error {}
+
 export const isOutage = (error: unknown) => error instanceof Declined && error.why === "outage";
 
 const UNDER_WAY = 202;
 const UNDER_WAY_MS = 200;
+const UNREACHABLE_MS = 2_000;
 
 /** A bid can also be unconfirmed with its receipt, and the table then says why. */
 export const lacksReceipt = ({ state, rank, change }: OwnBid) => state === "unconfirmed" && Boolean(change || !rank);
@@ -192,8 +214,12 @@ const contents = (file: Blob) =>
     throw new Error("The file has changed since it was chosen, or cannot be read. Choose it again.", { cause });
   });
 
-/** A browser has six connections to a host, and a question that waits for validators must not keep one from an instruction. */
-async function call<T>(path: string, body?: object, onProgress?: (progress: Progress) => void): Promise<T> {
+/** Is told of a slow call. With an error the desk has stopped answering, and the progress is the last that it gave. */
+type Watcher = (progress: Progress, error?: Unreachable) => void;
+
+const pause = (ms: number) => new Promise((resume) => setTimeout(resume, ms));
+
+async function ask(path: string, body?: object) {
   const reply = await fetch(`/api/${path}`, {
     method: body ? "POST" : "GET",
     headers: { authorization: `Bearer ${pass()}`, prefer: "respond-async", "gavel-given": `${Date.now()}000000` },
@@ -203,27 +229,59 @@ async function call<T>(path: string, body?: object, onProgress?: (progress: Prog
         body instanceof Blob ? await contents(body) : new TextEncoder().encode(JSON.stringify(body)),
       )),
   }).catch((cause) => {
-    throw new Error("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
+    throw new Unreachable("The desk is not running. Start 'gavel desk' again, and open the address that it prints.", {
       cause,
     });
   });
   const answer = await decryptAnswer(await reply.arrayBuffer()).then(JSON.parse, (cause) => {
-    throw new Error("Open the whole address that 'gavel desk' printed. It is new at every start.", { cause });
+    throw new Unreachable("Open the whole address that 'gavel desk' printed. It is new at every start.", { cause });
   });
-  if (reply.status === UNDER_WAY) {
-    onProgress?.(answer);
-    await new Promise((resume) => setTimeout(resume, UNDER_WAY_MS));
-    return call(`answers/${answer.ticket}`, undefined, onProgress);
-  }
   if (!reply.ok) {
     const why = CAUSES[reply.status as keyof typeof CAUSES];
-    throw why ? new Declined(answer.detail, why, answer.unsetBook) : new Error(answer.detail);
+    throw why ? new Declined(answer.detail, why, answer.unsetBook, answer.slips?.length > 0) : new Error(answer.detail);
   }
-  return answer;
+  return { answer, isTicket: reply.status === UNDER_WAY };
+}
+
+/** A browser also fails calls to this machine when its network changes, so a watcher is never left while the desk may yet send. */
+async function collect<T>(first: Progress, watcher?: Watcher): Promise<T> {
+  let progress = first;
+  for (;;) {
+    await pause(UNDER_WAY_MS);
+    try {
+      const { answer, isTicket } = await ask(`answers/${progress.ticket}`);
+      if (!isTicket) {
+        return answer;
+      }
+      progress = answer;
+      watcher?.(progress);
+    } catch (error) {
+      if (!watcher || !(error instanceof Unreachable)) {
+        throw error;
+      }
+      watcher(progress, error);
+      await pause(UNREACHABLE_MS);
+    }
+  }
+}
+
+/** A browser has six connections to a host, and a question that waits for validators must not keep one from an instruction. */
+async function call<T>(path: string, body?: object, watcher?: Watcher): Promise<T> {
+  const { answer, isTicket } = await ask(path, body);
+  if (!isTicket) {
+    return answer;
+  }
+  watcher?.(answer);
+  return collect(answer, watcher);
 }
 
 export const overview = () => call<Overview>("overview");
 export const storedOverview = () => call<Overview>("overview?stored=true");
+export const waiting = () => call<Waiting[]>("waiting");
+/** Whether the instruction is sure never to be sent. One that has failed is no longer listed afterwards. */
+export const drop = async (ticket: string) => (await call<{ dropped: boolean }>(`answers/${ticket}/drop`, {})).dropped;
+/** A program's book has only a verdict. */
+export const follow = collect<Outcome | { verdict: Outcome["conclusion"]; reasons: string[] }>;
 export const readFile = (kind: Form["kind"], file: File) =>
   call<Form>(`files/${kind}?name=${encodeURIComponent(file.name)}`, file);
 
@@ -237,6 +295,6 @@ export function auctionApi(auction: Hex) {
     end: () => call<Auction>(at("end")),
     awards: () => call<Award[]>(at("awards")),
     plan: (form: Form) => call<Plan>(at("plan"), form),
-    send: (form: Form, onProgress: (progress: Progress) => void) => call<Outcome>(at("send"), form, onProgress),
+    send: (form: Form, watcher: Watcher) => call<Outcome>(at("send"), form, watcher),
   };
 }

@@ -5,6 +5,7 @@ import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, type Award, type OwnBid, type Statement, stands, waits } from "./api.ts";
 import { hasEnded } from "./auction.tsx";
 import { inCurves } from "./curves.ts";
+import { lineColumn } from "./lines.tsx";
 import { Unconfirmed } from "./notices.tsx";
 import type { Terms } from "./terms.ts";
 import { amount, ask, reason, sentence } from "./words.ts";
@@ -79,6 +80,7 @@ export function Bids({
   };
   const columns: Column<OwnBid>[] = [
     { heading: "Lot", wraps: true, cell: (bid) => bid.lot },
+    ...lineColumn(bids),
     { heading: terms.divisible.size > 0 ? "Bid" : "Amount", numeric: true, cell: ask },
     ...(terms.takesDeposits ? [deposit] : []),
     { heading: "Reference", minor: true, cell: (bid) => <span class="reference">{bid.reference}</span> },

@@ -1,10 +1,10 @@
 /** The dialog that replaces or withdraws a bid. */
 import { useEffect, useRef } from "preact/hooks";
-import { count } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
-import { type Auction, type Form, type OwnBid, stands, waits } from "./api.ts";
+import { type Auction, type Form, type OwnBid, type Row, stands, waits } from "./api.ts";
+import { inCurves } from "./curves.ts";
 import { fieldsOf } from "./entering.tsx";
-import type { Sent } from "./instructions.ts";
+import { isAnswered, type Sent } from "./instructions.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask } from "./words.ts";
 
@@ -13,42 +13,47 @@ interface Props {
   terms: Terms;
   /** As it was when the dialog opened. Its line may have gone to another bid since. */
   bid: OwnBid;
+  /** When the page had asked for that. */
+  shownMs: number;
   /** All of the account's, as they are now. */
   bids: OwnBid[];
-  /** What this page has sent lately, which the table may not show yet. */
+  /** What the desk was given lately, which the table may not show yet. */
   sent: Sent[];
   onSend(form: Form): void;
-  onPreview(form: Form): void;
+  onPick(bid: OwnBid): void;
   onClose(): void;
 }
 
 /** The trader's latest word, if it is a replacement that may yet count. */
 const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
 
-export function Change({ auction, terms, bid, bids, sent, onSend, onPreview, onClose }: Props) {
+export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPick, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
-  const name = { lot: bid.lot, slot: bid.slot };
-  // Once a cancelled listing has a successor, its bids are excluded here and wait there.
-  const movedOn = ({ state }: OwnBid) => state === "excluded";
-  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other) || movedOn(other)));
+  const name = { lot: bid.lot, line: bid.line };
+  const isNamed = ({ lot, line }: Pick<Row, "lot" | "line">) => lot === bid.lot && line === bid.line;
   const meant = pending(bid) ?? bid;
-  const same = onLot.find(
-    (now) => now.line === bid.line && now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant),
+  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
+  // New amounts leave a bid the same bid, so the dialog's actions may follow those that the page itself shows.
+  const repriced = sent.filter(
+    (each) =>
+      each.kind === "replace" &&
+      (each.answer ? each.answer.atMs > shownMs && each.answer.outcome.conclusion !== "needs_attention" : !each.error),
   );
-  const isAsShown = same !== undefined;
-  const own = sent
-    .filter(
-      ({ form, answer, error }) =>
-        form.kind === "replace" && !error && answer?.outcome.conclusion !== "needs_attention",
-    )
-    .flatMap(({ form }) => form.rows)
-    .filter(({ slot }) => slot === bid.slot)
-    .at(-1);
+  const own = repriced.flatMap(({ rows }) => rows).findLast(isNamed);
+  const isOwn = (now: OwnBid) =>
+    repriced.some(({ answer }) => answer?.outcome.rows.some((row) => row.bid?.slot === now.slot));
+  const same = onLot.find(
+    (now) =>
+      isNamed(now) &&
+      waits(now) === waits(bid) &&
+      (isOwn(now) || (now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant))),
+  );
+  const behindBook = sent.some((each) => each.kind === "book" && !isAnswered(each));
   // The table is some seconds old, so the desk checks too.
-  const pin = same?.state === "acknowledged" && !same.change && !own ? { ifLatest: same.slot } : {};
-  const give = (form: Form) => {
-    (isAsShown ? onSend : onPreview)(form);
+  const give = (kind: Form["kind"], row: Row) => {
+    const shown = same ? [same.slot, ...(same.change && !same.change.failed ? [same.change.slot] : [])] : [];
+    onSend({ kind, rows: [row], shown, after: repriced.map(({ id }) => id) });
     dialog.current?.close();
   };
   return (
@@ -58,17 +63,38 @@ export function Change({ auction, terms, bid, bids, sent, onSend, onPreview, onC
         autocomplete="off"
         onSubmit={(event) => {
           event.preventDefault();
-          give({ kind: "replace", rows: [{ ...name, ...fieldsOf(event.currentTarget), ...pin }] });
+          const row = { ...name, ...fieldsOf(event.currentTarget) };
+          // A bid that waits since a postponement is not in this listing, so there is nothing to replace.
+          waits(bid) ? give("place", { ...row, reference: bid.reference }) : give("replace", row);
         }}
       >
         <h2 id="change">
           Your bid{bid.amount && ` of ${ask(bid)}`} on {bid.lot} in {auction.name}
         </h2>
-        {isAsShown && meant !== bid && <Notice tone="wait">Your change to {ask(meant)} has no receipt yet.</Notice>}
-        {!isAsShown && (
+        {same && !own && meant !== bid && <Notice tone="wait">Your change to {ask(meant)} has no receipt yet.</Notice>}
+        {same && own && (
           <Notice tone="wait">
-            That has changed since you opened this. On {bid.lot} you now have{" "}
-            {onLot.length === 1 ? ask(onLot[0]) : count(onLot.length, "bid")}, so a preview comes first.
+            You have since changed it to {own.quantity && `${own.quantity} MW at `}
+            {own.amount}. This comes after that.
+          </Notice>
+        )}
+        {same && behindBook && (
+          <Notice tone="wait">
+            A book that you gave earlier goes first. If it changes this bid, nothing is sent from here.
+          </Notice>
+        )}
+        {!same && (
+          <Notice tone="wait">
+            That has changed since you opened this.{" "}
+            {onLot.length === 0 ? `You now have no bid on ${bid.lot}.` : `Choose the bid that you mean on ${bid.lot}:`}
+            <div class="buttons choices">
+              {inCurves(onLot, (now) => now.amount).map((now) => (
+                <button key={now.slot} type="button" onClick={() => onPick(now)}>
+                  {ask(now)}
+                  {now.reference && ` (${now.reference})`}
+                </button>
+              ))}
+            </div>
           </Notice>
         )}
         <div class="fields">
@@ -88,17 +114,17 @@ export function Change({ auction, terms, bid, bids, sent, onSend, onPreview, onC
               <input
                 name="deposit"
                 inputMode="decimal"
-                placeholder={meant === bid ? amount(bid.deposit) : "As before"}
+                placeholder={waits(bid) ? "Standard" : meant === bid && !own ? amount(bid.deposit) : "As before"}
               />
             </label>
           )}
         </div>
         <p class="muted">A new amount ranks as a new bid. A withdrawn bid is still revealed after the close.</p>
         <div class="buttons">
-          <button type="submit" class="primary">
-            Replace
+          <button type="submit" class="primary" disabled={!same}>
+            {waits(bid) ? "Place again" : "Replace"}
           </button>
-          <button type="button" onClick={() => give({ kind: "withdraw", rows: [name] })}>
+          <button type="button" disabled={!same} onClick={() => give("withdraw", name)}>
             Withdraw
           </button>
           <button type="button" onClick={() => dialog.current?.close()}>

@@ -1,13 +1,15 @@
-/** Leads to the open auctions that are not shown, if the trader has a reason to go there. */
+/** Leads to the auctions that are not shown, if the trader has a reason to go there. */
+import { Fragment } from "preact";
 import { count, date } from "../ui/format.ts";
 import { Notice } from "../ui/parts.tsx";
-import { type Auction, waits } from "./api.ts";
+import { type Auction, type Waiting, waits } from "./api.ts";
 import { cancelledBefore } from "./auction.tsx";
 import { useStatement } from "./statement.ts";
 
 interface Props {
   auctions: Auction[];
   shown: Auction | undefined;
+  backlog: Waiting[];
   onChoose(id: string): void;
   onChange(): void;
 }
@@ -35,8 +37,30 @@ function Lead({ auction, auctions, shown, onChoose, onChange }: Props & { auctio
   );
 }
 
+function Unfinished({ auction, backlog, onChoose }: Props & { auction: Auction }) {
+  const own = backlog.filter((each) => each.auction === auction.id);
+  const allWait = own.every(({ waiting }) => waiting);
+  return own.length === 0 ? null : (
+    <Notice tone={allWait ? "wait" : "bad"}>
+      <div class="bar">
+        <p>
+          {allWait ? "Not sent yet" : "Not confirmed"} in {auction.name}: {count(own.length, "instruction")}.
+        </p>
+        <button type="button" onClick={() => onChoose(auction.id)}>
+          Show {own.length > 1 ? "them" : "it"}
+        </button>
+      </div>
+    </Notice>
+  );
+}
+
 export function Elsewhere(props: Props) {
   return props.auctions
-    .filter((auction) => auction.stage === "open" && auction !== props.shown)
-    .map((auction) => <Lead key={auction.id} auction={auction} {...props} />);
+    .filter((auction) => auction !== props.shown)
+    .map((auction) => (
+      <Fragment key={auction.id}>
+        <Unfinished auction={auction} {...props} />
+        {auction.stage === "open" && <Lead auction={auction} {...props} />}
+      </Fragment>
+    ));
 }

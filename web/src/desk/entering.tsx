@@ -1,8 +1,10 @@
 /** The two ways to give bids: typed, or in a file. */
 import { useEffect, useState } from "preact/hooks";
 import { Answer } from "./answer.tsx";
-import { type Auction, type Form, type Row, readFile } from "./api.ts";
+import { type Auction, type Form, type OwnBid, type Row, readFile, stands, waits } from "./api.ts";
+import { freeLine } from "./lines.tsx";
 import type { Terms } from "./terms.ts";
+import { ask } from "./words.ts";
 
 const FILE_KINDS: [Form["kind"], string][] = [
   ["place", "New bids"],
@@ -13,11 +15,26 @@ const FILE_KINDS: [Form["kind"], string][] = [
 
 export const fieldsOf = (form: HTMLFormElement): Partial<Row> => Object.fromEntries(new FormData(form));
 
-function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "terms" | "onEdit" | "onForm">) {
+function Typing({
+  auction,
+  terms,
+  bids = [],
+  given,
+  onEdit,
+  onForm,
+}: Pick<Props, "auction" | "terms" | "bids" | "given" | "onEdit" | "onForm">) {
   const { lots, divisible, takesDeposits } = terms;
   const [typed, setTyped] = useState("");
   // Until a lot is named, the form is the one that most lots need.
   const byMegawatt = lots.includes(typed) ? divisible.has(typed) : 2 * divisible.size > lots.length;
+  const [further, setFurther] = useState(false);
+  const beside = bids.filter((bid) => bid.lot === typed && (stands(bid) || waits(bid)));
+  const isTaken = beside.length > 0 || given.some(({ lot }) => lot === typed);
+  const submit = (row: Row) => {
+    // A step's reference decides its line, on every machine.
+    const needsLine = further && isTaken && !(divisible.has(typed) && row.reference?.trim());
+    onForm({ kind: "place", rows: [needsLine ? { ...row, line: freeLine(typed, [...bids, ...given]) } : row] });
+  };
   return (
     <form
       class="card"
@@ -25,7 +42,7 @@ function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "ter
       onInput={onEdit}
       onSubmit={(event) => {
         event.preventDefault();
-        onForm({ kind: "place", rows: [{ lot: "", ...fieldsOf(event.currentTarget) }] });
+        submit({ lot: "", ...fieldsOf(event.currentTarget) });
       }}
     >
       <h2>Place a bid in {auction.name}</h2>
@@ -37,7 +54,10 @@ function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "ter
             list="lots"
             required
             autocapitalize="off"
-            onInput={(event) => setTyped(event.currentTarget.value)}
+            onInput={(event) => {
+              setTyped(event.currentTarget.value.trim());
+              setFurther(false);
+            }}
           />
         </label>
         <label>
@@ -61,6 +81,12 @@ function Typing({ auction, terms, onEdit, onForm }: Pick<Props, "auction" | "ter
           <input name="reference" placeholder="Optional" />
         </label>
       </div>
+      {isTaken && (
+        <label class="further">
+          <input type="checkbox" checked={further} onChange={(event) => setFurther(event.currentTarget.checked)} /> Add
+          a further bid beside {beside.length === 1 ? `your ${ask(beside[0])}` : "your others"} on {typed}
+        </label>
+      )}
       <datalist id="lots">
         {lots.map((lot) => (
           <option key={lot} value={lot} />
@@ -116,7 +142,7 @@ function Choosing({ terms, onFile }: { terms: Terms; onFile(file: File): void })
       </label>
       <p class="muted">
         Columns: {terms.divisible.size > 0 ? "lot, amount and quantity" : "lot and amount"}, and optionally{" "}
-        {terms.takesDeposits && "deposit and "}reference.{" "}
+        {terms.takesDeposits && "deposit, "}reference and line.{" "}
         {terms.divisible.size > 0 ? "A curve is several rows for one lot." : "To withdraw, lot is enough."}
       </p>
     </section>
@@ -129,21 +155,25 @@ interface Props {
   open: boolean;
   /** While a preview takes its place. A file can be dropped all the same. */
   hidden: boolean;
-  /** Unless the account is known to have no bids here, a file may be meant to change them. */
-  mayChange: boolean;
+  /** Absent until they are known. */
+  bids: OwnBid[] | undefined;
+  /** The rows of new bids that the table may not show yet. */
+  given: Row[];
   /** The fields are emptied when it changes. */
   round: number;
   onEdit(): void;
   onForm(form: Form | Promise<Form>): void;
 }
 
-export function Entering({ auction, terms, open, hidden, mayChange, round, onEdit, onForm }: Props) {
+export function Entering({ auction, terms, open, hidden, bids, given, round, onEdit, onForm }: Props) {
   const [file, setFile] = useState<File>();
   const give = (form: Form | Promise<Form>) => {
     setFile(undefined);
     onForm(form);
   };
   const take = (chosen: File) => {
+    // Unless the account is known to have no bids here, a file may be meant to change them.
+    const mayChange = given.length > 0 || (bids?.some((bid) => stands(bid) || waits(bid)) ?? true);
     // Curves should go in whole, so even the first file of them may be meant as a book.
     if (mayChange || terms.divisible.size > 0 || !open) {
       onEdit();
@@ -181,7 +211,7 @@ export function Entering({ auction, terms, open, hidden, mayChange, round, onEdi
       )}
       <div hidden={hidden}>
         <div class="pair">
-          <Typing key={round} auction={auction} terms={terms} onEdit={onEdit} onForm={give} />
+          <Typing key={round} auction={auction} terms={terms} bids={bids} given={given} onEdit={onEdit} onForm={give} />
           <Choosing terms={terms} onFile={take} />
         </div>
       </div>

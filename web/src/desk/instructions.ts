@@ -1,36 +1,53 @@
-/** The way of every instruction: from a form to its preview, and from there to its outcome. None waits for another. */
-import { useRef, useState } from "preact/hooks";
-import { type Auction, auctionApi, Declined, type Form, type Outcome, type Plan, type Progress } from "./api.ts";
+/** The way of every instruction: from a form to its preview, and from there to its outcome. */
+import { useEffect, useRef, useState } from "preact/hooks";
+import {
+  type Auction,
+  auctionApi,
+  Declined,
+  drop,
+  type Form,
+  follow,
+  type Outcome,
+  type Plan,
+  type Progress,
+  type Waiting,
+} from "./api.ts";
+import { lines } from "./words.ts";
 
 export interface Draft {
   form: Form;
   plan: Plan;
   /** Whether it is to stand even if its bids change before it is sent. */
   overrides: boolean;
+  /** The id of the instruction that was stopped, if this is that one's second chance. */
+  retries?: string;
 }
 
-export interface Sent {
-  form: Form;
-  progress?: Progress;
+/** An instruction that the desk has been given. */
+export interface Sent extends Pick<Waiting, "id" | "kind" | "rows" | "size"> {
+  wasPreviewed?: boolean;
+  /** Whether the trader tried to drop it, and was too late. */
+  outranDrop?: boolean;
+  /** The desk's latest word on it, and when that came. */
+  progress?: Progress & { at: Date };
   answer?: { outcome: Outcome; atMs: number };
   /** Why it has no outcome. */
   error?: unknown;
+  /** When the page last learnt something of it. */
+  newsMs?: number;
 }
+
+const NOTICED_MS = 20_000;
+
+export const isAnswered = ({ answer, error }: Sent) => Boolean(answer ?? error);
+export const isWaiting = (sent: Sent) => !isAnswered(sent) && sent.progress?.waiting === true;
 
 /** The rows go as the trader gave them, and the library holds them to what the preview showed. */
-export function confirmed({ form, plan: { steps }, overrides }: Draft): Form {
-  if (overrides && form.kind === "book") {
-    return form;
-  }
-  const pinsAmounts = form.kind === "replace" && !overrides;
-  return {
-    ...form,
-    rows: pinsAmounts ? form.rows.map((row, at) => ({ ...row, ifLatest: steps[at]?.latest })) : form.rows,
-    shown: steps.flatMap(({ latest }) => latest ?? []),
-  };
-}
+export const confirmed = ({ form, plan: { steps }, overrides }: Draft): Form =>
+  overrides ? form : { ...form, shown: steps.flatMap(({ latest }) => latest ?? []) };
 
-export function useInstructions(auction: Auction, onChange: () => void) {
+/** @param backlog what the desk lists for this auction, whichever page or program gave it */
+export function useInstructions(auction: Auction, backlog: Waiting[], onChange: () => void) {
   const api = auctionApi(auction.id);
   const [draft, setDraft] = useState<Draft>();
   const [checking, setChecking] = useState(false);
@@ -38,6 +55,21 @@ export function useInstructions(auction: Auction, onChange: () => void) {
   const [sent, setSent] = useState<Sent[]>([]);
   /** Only the latest preview that was asked for may be shown. */
   const latest = useRef(0);
+  const known = useRef(new Set<string>());
+
+  const update = (id: string, news: Partial<Sent>) =>
+    setSent((all) => all.map((each) => (each.id === id ? { ...each, ...news, newsMs: performance.now() } : each)));
+  const forget = (id: string) => setSent((all) => all.filter((each) => each.id !== id));
+  const report = (id: string) => (progress: Progress, error?: unknown) =>
+    update(id, error ? { error } : { progress: { ...progress, at: new Date() }, error });
+  const answer = (id: string, outcome: Outcome) =>
+    update(id, { answer: { outcome, atMs: performance.now() }, error: undefined });
+  /** The trader may have missed a failure that has only just come, or came after a wait. */
+  const hasBeenSeen = (each: Sent) =>
+    each.answer?.outcome.conclusion === "confirmed" ||
+    (isAnswered(each) &&
+      performance.now() - (each.newsMs ?? 0) > NOTICED_MS &&
+      !backlog.some(({ id }) => id === each.id));
 
   const cancel = () => {
     latest.current++;
@@ -46,33 +78,45 @@ export function useInstructions(auction: Auction, onChange: () => void) {
     setFailure(undefined);
   };
 
-  /** Any preview that is shown stays until the new one comes. It returns false if a later one was asked for meanwhile. */
-  const revise = async (asked: Form | Promise<Form>, overrides = false) => {
+  /** Drops an instruction that waits. Its answer then says that nothing was sent, unless it was too late for that. */
+  const abandon = ({ id, progress }: Sent) =>
+    progress &&
+    drop(progress.ticket).then(
+      (isDropped) => update(id, { outranDrop: !isDropped }),
+      (error) => update(id, { error }),
+    );
+
+  const dismiss = ({ id, progress }: Sent) => {
+    forget(id);
+    // If the desk does not hear this, it shows the failure to the next page too.
+    void (progress && drop(progress.ticket).catch(() => {}));
+  };
+
+  /** Any preview that is shown stays until the new one comes. */
+  const revise = async (asked: Form | Promise<Form>, more: Partial<Draft> = {}) => {
     const turn = ++latest.current;
     setChecking(true);
     try {
       const form = await asked;
       const plan = await api.plan(form);
       if (turn === latest.current) {
-        setDraft({ form, plan, overrides });
+        setDraft({ overrides: false, ...more, form, plan });
         setChecking(false);
-        return true;
       }
     } catch (error) {
       if (turn === latest.current) {
         cancel();
         setFailure(error);
-        return true;
       }
     }
-    return false;
   };
 
-  const preview = (asked: Form | Promise<Form>, overrides = false) => {
+  const preview = (asked: Form | Promise<Form>) => {
     cancel();
     // Bad news stays until the next instruction is sent.
     setSent((all) => all.filter(({ answer }) => answer?.outcome.conclusion !== "confirmed"));
-    void revise(asked, overrides);
+    const after = sent.filter((each) => !isAnswered(each)).map(({ id }) => id);
+    void revise(Promise.resolve(asked).then((form) => ({ ...form, after })));
   };
 
   /** Only what is placed again depends on the consent, and on the rows that are ticked. */
@@ -83,31 +127,78 @@ export function useInstructions(auction: Auction, onChange: () => void) {
     }
   };
 
-  /** If it has a slip or a mistake after all, that is shown in a preview. */
-  const send = async (form: Form, previewed?: Draft) => {
-    const update = (news: Partial<Sent>) =>
-      setSent((all) => all.map((each) => (each.form === form ? { ...each, ...news } : each)));
+  /** A new amount that had no preview must not wait through an outage only to be stopped then. This drops it, and says why. */
+  const stopIfFaulty = async (form: Form, ticket: string) => {
+    const { mistakes, steps, doubt } = await api.plan({ kind: form.kind, rows: form.rows });
+    const slips = steps.flatMap((step) => step.slips).map(({ message }) => message);
+    // An earlier instruction may yet free the funds, or raise the deposit.
+    const faults = sent.every(isAnswered) ? [...mistakes, ...slips] : slips;
+    return doubt && faults.length > 0 && (await drop(ticket))
+      ? new Declined(lines(faults), "mistake", false, slips.length > 0)
+      : undefined;
+  };
+
+  /** If it has a slip after all, or its bids have changed since its preview, it is previewed again. */
+  const give = async (form: Form, previewed?: Draft) => {
+    const id = crypto.randomUUID();
+    const { kind, rows } = form;
+    known.current.add(id);
     cancel();
-    setSent((all) => [...all.filter(({ answer, error }) => !answer && !error), { form }]);
+    const turn = latest.current;
+    sent.filter((each) => hasBeenSeen(each) || each.id === previewed?.retries).forEach(dismiss);
+    setSent((all) => [...all, { id, kind, rows, size: rows.length, wasPreviewed: previewed !== undefined }]);
+    let early: Promise<Declined | undefined> | undefined;
     try {
-      const outcome = await api.send(form, (progress) => update({ progress }));
-      update({ answer: { outcome, atMs: performance.now() } });
-    } catch (error) {
-      if (error instanceof Declined && error.why === "mistake") {
-        setSent((all) => all.filter((each) => each.form !== form));
-        // A program that keeps changing one bid must not hold a book up for ever.
-        void revise({ ...(previewed?.form ?? form), allow: [] }, form.kind === "book" || previewed?.overrides).then(
-          (isShown) => isShown || setSent((all) => [...all, { form, error }]),
-        );
-        setFailure(previewed && error);
-      } else {
-        update({ error });
+      const outcome = await api.send({ ...form, id }, (progress, error) => {
+        report(id)(progress, error);
+        if (progress.waiting && kind === "replace" && !previewed) {
+          early ??= stopIfFaulty(form, progress.ticket).catch(() => undefined);
+        }
+      });
+      answer(id, outcome);
+    } catch (thrown) {
+      update(id, { error: thrown });
+      const error = (await early) ?? thrown;
+      update(id, { error });
+      const given = previewed?.form ?? form;
+      // A dialog's instruction is for the bid that it showed, so it is never offered for whatever has the line now.
+      if (
+        error instanceof Declined &&
+        error.why === "mistake" &&
+        (error.hasSlips || !given.shown) &&
+        turn === latest.current
+      ) {
+        // A program that keeps changing one bid must not hold a change up for ever.
+        const overrides = previewed?.overrides || (!error.hasSlips && kind !== "place" && kind !== "again");
+        void revise({ ...given, allow: [] }, { overrides, retries: id });
       }
     }
     onChange();
   };
 
-  return { draft, checking, failure, sent, preview, edit, send, cancel };
+  const adopt = async ({ ticket, id, kind, rows, size, waiting }: Waiting) => {
+    const progress = { ticket, waiting, done: 0, total: 0, at: new Date() };
+    known.current.add(id);
+    setSent((all) => [...all, { id, kind, rows, size, progress }]);
+    try {
+      const said = await follow(progress, report(id));
+      if (!("verdict" in said)) {
+        answer(id, said);
+      } else if (said.verdict === "confirmed") {
+        forget(id);
+      } else {
+        update(id, { error: new Error(`A program's book is not known to stand.\n${lines(said.reasons)}`) });
+      }
+    } catch (error) {
+      update(id, { error });
+    }
+    onChange();
+  };
+  useEffect(() => backlog.filter(({ id }) => !known.current.has(id)).forEach(adopt), [backlog]);
+
+  const send = (form: Form) => void give(form);
+  const confirm = (shown: Draft) => void give(confirmed(shown), shown);
+  return { draft, checking, failure, sent, preview, edit, send, confirm, cancel, abandon, dismiss };
 }
 
 export type Instructions = ReturnType<typeof useInstructions>;

@@ -8,6 +8,7 @@ import { cents, isOutage, type Overview, overview, storedOverview } from "./api.
 import { AuctionCard, useChoice, useQuorum } from "./auction.tsx";
 import { Elsewhere } from "./elsewhere.tsx";
 import { Trading } from "./trading.tsx";
+import { useBacklog } from "./unsent.tsx";
 import { sentence } from "./words.ts";
 
 /** An overview takes the word of 2q - n validators, and thousands of desks may be open. */
@@ -44,6 +45,7 @@ function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
   const figure = (name: "free" | "held" | "charged") => (funds?.[name] ? money(cents(funds[name])) : "Not known");
   const [auction, choose] = useChoice(auctions, (funds ?? refusal) !== undefined);
   const quorum = useQuorum(auction, auctions, onChange);
+  const backlog = useBacklog(changes);
   const outage = !quorum || isOutage(error);
   useWhenChanged(quorum, onChange);
   return (
@@ -80,7 +82,7 @@ function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
           />
         </section>
       </div>
-      <Elsewhere auctions={auctions} shown={auction} onChoose={choose} onChange={onChange} />
+      <Elsewhere auctions={auctions} shown={auction} backlog={backlog} onChoose={choose} onChange={onChange} />
       {auction && (
         <Trading
           key={auction.id}
@@ -88,6 +90,7 @@ function Account({ seen, error, isRecalled, changes, onChange }: AccountProps) {
           clockAheadMs={seen.clockAheadMs}
           outage={outage}
           barred={refusal !== undefined}
+          backlog={backlog}
           changes={changes}
           onChange={onChange}
         />

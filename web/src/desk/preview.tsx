@@ -6,8 +6,9 @@ import { type Column, Table } from "../ui/table.tsx";
 import { type Auction, cents, type Form, type Row, type Slip, type Step, stands, waits } from "./api.ts";
 import { inCurves } from "./curves.ts";
 import type { Draft } from "./instructions.ts";
+import { lineColumn } from "./lines.tsx";
 import type { Terms } from "./terms.ts";
-import { amount, ask, lines, sentence } from "./words.ts";
+import { amount, ask, lines, names, sentence } from "./words.ts";
 
 const VERBS: Record<Form["kind"], string> = {
   place: "Seal and send",
@@ -22,8 +23,7 @@ const ACTIONS: Record<Step["action"], string> = {
   replace: "Change",
   keep: "Same amount",
   withdraw: "Withdraw",
-  repeat: "Given before",
-  pass_over: "Given before, and changed since",
+  repeat: "Stands already",
   carry: "Place again",
   leave_out: "Left out",
 };
@@ -33,35 +33,42 @@ const SLIPS: Record<Slip["kind"], { note: string; consent: string }> = {
   deposit: { note: "Deposit shows the amount", consent: "I mean it: send these deposits" },
   further: { note: "A further bid", consent: "I want both to stand" },
   twice: { note: "The same as another row", consent: "I mean it: send each of these rows as a bid" },
+  in_place: { note: "Replaces a bid", consent: "I mean it: replace those bids" },
   unread: { note: "Not checked", consent: "I mean it: send without that check" },
 };
 
 const isSameBid = (row: Row, step: Step) => row.lot === step.lot && row.line === step.line;
-const subjectOf = ({ lot, line, from }: Step): Row => ({ lot, line, slot: from?.slot });
+const subjectOf = ({ lot, line }: Step): Row => ({ lot, line });
 
 /** The bid that the step changes. Its line may show one that has ended, or one that its row does not name. */
 const changed = ({ action, from }: Step) =>
-  from && (stands(from) || waits(from)) && action !== "pass_over" && action !== "leave_out" ? from : undefined;
+  from && (stands(from) || waits(from)) && action !== "leave_out" ? from : undefined;
 
 const total = (amounts: (string | undefined)[]) => money(sum(amounts.map((each) => cents(each ?? "0"))));
 
-/** Rows that say the same are two bids to the library, since each has its line. Only a preview can ask whether that is meant. */
-function withRepeatedRows(steps: Step[]): Step[] {
+/** Asks about two things that the library takes as given, since a row has its line: rows that say the same, and a new bid that replaces one. */
+function withOwnSlips({ kind }: Form, steps: Step[]): Step[] {
   const words = ({ lot, amount, quantity, reference }: Step) => JSON.stringify([lot, amount, quantity, reference]);
   const copies = new Map<string, number>();
   for (const step of steps.filter(({ amount }) => amount)) {
     copies.set(words(step), (copies.get(words(step)) ?? 0) + 1);
   }
   return steps.map((step) => {
+    const { action, lot, line, from } = step;
     const rows = copies.get(words(step)) ?? 0;
-    const slip: Slip = { kind: "twice", id: words(step), message: `${rows} rows bid ${ask(step)} on ${step.lot}` };
-    return step.action === "place" && rows > 1 ? { ...step, slips: [...step.slips, slip] } : step;
+    const slips = [...step.slips];
+    if (action === "place" && rows > 1) {
+      slips.push({ kind: "twice", id: words(step), message: `${rows} rows bid ${ask(step)} on ${lot}` });
+    }
+    if (action === "place" && kind === "place" && from && stands(from)) {
+      slips.push({ kind: "in_place", id: from.slot, message: `line ${line} of ${lot} has your bid of ${ask(from)}` });
+    }
+    return { ...step, slips };
   });
 }
 
 /** Whether sending it would change nothing. A bid that was given before and has no receipt is sent again. */
-const isIdle = ({ action, from }: Step) =>
-  action === "pass_over" || (action === "repeat" && from?.state === "acknowledged");
+const isIdle = ({ action, from }: Step) => action === "repeat" && from?.state === "acknowledged";
 
 /** Placing again also covers withdrawals, and bids that are in the new listing already. Neither is news. */
 const isSent = (kind: Form["kind"], { action }: Step) => kind !== "again" || action === "carry";
@@ -77,7 +84,7 @@ function bookFigures(steps: Step[]): Record<string, string> {
 }
 
 function figures(kind: Form["kind"], steps: Step[], terms: Terms): Record<string, string> {
-  const fresh = steps.filter(({ action }) => !["repeat", "pass_over", "leave_out"].includes(action));
+  const fresh = steps.filter(({ action }) => !["repeat", "leave_out"].includes(action));
   const deposits: Record<string, string> =
     terms.takesDeposits && kind !== "withdraw" ? { "Their deposits": total(fresh.map(({ deposit }) => deposit)) } : {};
   // Prices for each MWh do not add up to anything.
@@ -100,7 +107,7 @@ function figures(kind: Form["kind"], steps: Step[], terms: Terms): Record<string
   }
 }
 
-function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { step: Step }) {
+function Note({ step: { action, from, deposit, beside, slips, whyLeftOut, ranksAnew } }: { step: Step }) {
   const [other, ...rest] = beside;
   const besideOthers = `Beside your ${ask(other)}${rest.length > 0 ? " and more" : ""}`;
   const notes = slips.map(({ kind }) => (kind === "further" && other ? besideOthers : SLIPS[kind].note));
@@ -109,12 +116,14 @@ function Note({ step: { action, from, deposit, beside, slips, whyLeftOut } }: { 
       {notes.length > 0 ? <Pill tone="bad">{notes.join(". ")}</Pill> : <span class="note">{ACTIONS[action]}</span>}
       {action === "replace" && deposit !== from?.deposit && <div class="remark">New deposit: {amount(deposit)}</div>}
       {action === "place" && from && <div class="remark">In place of your {ask(from)}</div>}
+      {other && !slips.some(({ kind }) => kind === "further") && <div class="remark">{besideOthers}</div>}
+      {ranksAnew && <div class="remark">Moves to this line, and ranks anew</div>}
       {whyLeftOut && <div class="remark">{sentence(whyLeftOut)}</div>}
     </>
   );
 }
 
-function columns(form: Form, terms: Terms, onForm: (form: Form) => void): Column<Step>[] {
+function columns(form: Form, steps: Step[], terms: Terms, onForm: (form: Form) => void): Column<Step>[] {
   const isLeftOut = (step: Step) => form.rows.some((row) => isSameBid(row, step));
   const tick: Column<Step> = {
     heading: "Send",
@@ -150,6 +159,7 @@ function columns(form: Form, terms: Terms, onForm: (form: Form) => void): Column
   return [
     ...(form.kind === "again" ? [tick] : []),
     { heading: "Lot", wraps: true, cell: ({ lot }) => lot },
+    ...lineColumn(steps),
     ...amounts[form.kind],
     { heading: "Reference", minor: true, cell: ({ reference }) => <span class="reference">{reference}</span> },
     { heading: "Note", cell: (step) => <Note step={step} /> },
@@ -165,8 +175,6 @@ function Slips({ slips, allowed, onAllow }: { slips: Slip[]; allowed: Set<string
     return (
       <Notice key={kind} tone="bad">
         {lines(ofKind.map(({ message }) => message))}
-        {kind === "further" &&
-          "\nTo replace it, cancel this, and press Change beside it, or give the file as “New amounts for my bids” or “My whole book”."}
         <label>
           <input
             type="checkbox"
@@ -186,6 +194,8 @@ interface Props {
   draft: Draft;
   /** While the plan is older than the form. */
   checking: boolean;
+  /** How many earlier instructions are not sent yet. */
+  unsent: number;
   onEdit(form: Form): void;
   onSend(): void;
   onCancel(): void;
@@ -196,12 +206,13 @@ export function Preview({
   terms,
   draft: { form, plan, overrides },
   checking,
+  unsent,
   onEdit,
   onSend,
   onCancel,
 }: Props) {
   const steps = useMemo(
-    () => inCurves(withRepeatedRows(plan.steps), (step) => step.amount ?? step.from?.amount),
+    () => inCurves(withOwnSlips(form, plan.steps), (step) => step.amount ?? step.from?.amount),
     [plan],
   );
   const sent = steps.filter((step) => isSent(form.kind, step));
@@ -212,6 +223,7 @@ export function Preview({
   const slips = steps.flatMap((step) => step.slips);
   const allowed = new Set(form.allow);
   const isMeant = sent.every((step) => step.slips.every(({ id }) => allowed.has(id)));
+  const moved = steps.filter(({ ranksAnew }) => ranksAnew);
   const top = useRef<HTMLElement>(null);
   // Not the button: the Enter that asked for the preview must not send it too.
   useEffect(() => top.current?.focus(), []);
@@ -224,14 +236,22 @@ export function Preview({
         </div>
         <Figures figures={{ ...(isBook ? bookFigures(sent) : figures(form.kind, sent, terms)), ...exposure }} />
         {isBook && <p>Every bid that is not in the file is withdrawn. All of these changes count, or none does.</p>}
-        {size === 0 && sent.length > 0 && !isBook && <p>Every row was given before, so there is nothing to send.</p>}
-        {sent.some(({ action }) => action === "pass_over") && form.kind === "place" && (
-          <p>To place a bid afresh that you have replaced or withdrawn, give it a new reference.</p>
+        {size === 0 && sent.length > 0 && !isBook && <p>Every row stands already, so there is nothing to send.</p>}
+        {moved.length > 0 && (
+          <Notice tone="wait">
+            {count(moved.length, "unchanged step")} will move to another line and rank anew in a tie, on{" "}
+            {names(moved.map(({ lot }) => lot))}. Rows with no line are numbered in order, so give each step a reference
+            or a line to keep its place.
+          </Notice>
         )}
-        {plan.doubt && <Notice tone="wait">This preview may be out of date, since too few validators answered.</Notice>}
-        {overrides && (
-          <Notice tone="wait">These amounts will stand, even if the bids change before you send them.</Notice>
+        {(plan.doubt || unsent > 0) && (
+          <Notice tone="wait">
+            {plan.doubt &&
+              "This preview may be out of date, since too few validators answered. It is checked again before anything is sent. "}
+            {unsent > 0 && `It leaves out ${count(unsent, "instruction")} not sent yet, which will go first.`}
+          </Notice>
         )}
+        {overrides && <Notice tone="wait">This will stand, even if the bids change before you send it.</Notice>}
         {plan.mistakes.length > 0 && (
           <Notice tone="bad">{`${lines(plan.mistakes)}\nUntick the bids that you can do without.`}</Notice>
         )}
@@ -253,7 +273,7 @@ export function Preview({
       <Table
         title="Preview"
         rows={listed.toSorted((one, other) => other.slips.length - one.slips.length)}
-        columns={columns(form, terms, onEdit)}
+        columns={columns(form, steps, terms, onEdit)}
         search={{ label: "Search the preview", text: ({ lot, reference }) => `${lot} ${reference}` }}
       />
     </>

@@ -1,11 +1,22 @@
 /** What came of an instruction. The verdicts are the library's, and the page only counts them. */
+import type { ComponentChildren } from "preact";
 import { count, message, number } from "../ui/format.ts";
 import type { Tone } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, Declined, type Form, isOutage, lacksReceipt, type Outcome, type Verdict } from "./api.ts";
+import {
+  type Auction,
+  Declined,
+  type Form,
+  isOutage,
+  lacksReceipt,
+  type Outcome,
+  type Step,
+  Unreachable,
+  type Verdict,
+} from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import type { Shown } from "./statement.ts";
-import { ask, lines, names, sentence } from "./words.ts";
+import { ask, describe, lines, names, sentence } from "./words.ts";
 
 const DONE: Record<Form["kind"], string> = {
   place: "Sealed",
@@ -15,25 +26,25 @@ const DONE: Record<Form["kind"], string> = {
   withdraw: "Withdrawn",
 };
 
-const SENDING: Record<Form["kind"], string> = {
-  place: "Bidding",
-  book: "Setting the book",
-  again: "Placing bids again",
-  replace: "Re-pricing",
-  withdraw: "Withdrawing",
-};
-
 /** The worst comes first, and gives the report its colour. */
 const NOT_DONE: [Verdict, string, Tone][] = [
   ["refused", "Refused", "bad"],
   ["overridden", "Overridden by a later instruction", "bad"],
   ["left_out", "Left out", "bad"],
-  ["waiting", "Kept for the next listing", "wait"],
+  ["waiting", "Cut off by the cancellation", "bad"],
   ["unconfirmed", "No receipt yet", "wait"],
-  ["passed_over", "Not applied, since that bid was replaced or withdrawn before", "wait"],
 ];
 
 const TONES: Record<Outcome["conclusion"], Tone> = { confirmed: "good", unconfirmed: "wait", needs_attention: "bad" };
+
+/** The steps whose bids a book ends. One that only moves to another line lives on, and ends the bid that it finds there. */
+function withdrawnBy(book: Step[]): Step[] {
+  const moved = new Set(book.filter(({ ranksAnew }) => ranksAnew).map((step) => `${step.lot} ${ask(step)}`));
+  return book.filter(
+    ({ action, ranksAnew, from, lot }) =>
+      (action === "withdraw" || (action === "replace" && ranksAnew)) && !moved.has(`${lot} ${ask(from)}`),
+  );
+}
 
 function success(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): string {
   const [only] = rows;
@@ -45,8 +56,8 @@ function success(kind: Form["kind"], auction: Auction, rows: Outcome["rows"]): s
   }
   if (kind === "book") {
     const size = rows.filter(({ step }) => step.action !== "withdraw").length;
-    const ended = rows.flatMap(({ step }) =>
-      step.action === "withdraw" ? `it withdrew ${ask(step.from)} on ${step.lot}` : [],
+    const ended = withdrawnBy(rows.map(({ step }) => step)).map(
+      ({ from, lot }) => `it withdrew ${ask(from)} on ${lot}`,
     );
     return `Your book of ${count(size, "bid")} in ${auction.name} has a verified receipt.\n${lines(ended)}`.trim();
   }
@@ -73,33 +84,21 @@ function headline(kind: Form["kind"], { auction, conclusion, caveats }: Outcome,
   return `Not ${done}${yet} in ${auction.name}: ${names(amiss.map(({ step }) => step.lot))}.${rest}`;
 }
 
-function words({ kind }: Form, outcome: Outcome, shown: Auction): [string, Tone] {
+function words(kind: Form["kind"], outcome: Outcome): [string, Tone] {
   // Of what was to be placed again, the bids that the trader unticked and those that were placed before need no word.
   const rows = outcome.rows.filter(({ step, why }) => kind !== "again" || step.action === "carry" || why !== undefined);
-  const repeats = rows.filter(({ step }) => step.action === "repeat" || step.action === "pass_over").length;
+  const repeats = rows.filter(({ step }) => step.action === "repeat").length;
   const troubles = NOT_DONE.flatMap(([verdict, label, tone]) => {
     const such = rows.filter((row) => row.verdict === verdict);
     const whys = lines(such.flatMap(({ why }) => why ?? []));
     return such.length === 0 ? [] : [{ text: `${label}: ${number(such.length)}. ${whys}`, tone }];
   });
   const sentences = [
-    outcome.auction.id !== shown.id && `${shown.name} had been postponed, so this went to its new listing.`,
     headline(kind, outcome, rows),
     repeats > 0 && kind === "place" && `Given before, and not placed twice: ${number(repeats)}.`,
     ...troubles.map(({ text }) => text),
-    kind === "place" &&
-      rows.some(({ verdict }) => verdict === "passed_over") &&
-      "To place such a bid afresh, give it a new reference.",
   ];
   return [sentences.filter(Boolean).join("\n"), troubles[0]?.tone ?? TONES[outcome.conclusion]];
-}
-
-/** The replacements that were left out because their bids had changed, and that can still be made. */
-function leftOut(form: Form, { rows }: Outcome): Form | undefined {
-  const again = form.rows
-    .filter((_, at) => rows[at]?.verdict === "left_out" && rows[at].step.from?.state !== "withdrawn")
-    .map(({ ifLatest: _, ...row }) => row);
-  return form.kind === "replace" && again.length > 0 ? { kind: "replace", rows: again } : undefined;
 }
 
 /** Whether the table has the answers to the outcome's rows. A withdrawal from a lot that showed no bid has no row there. */
@@ -110,71 +109,80 @@ interface Props {
   auction: Auction;
   sent: Sent;
   statement: Shown | undefined;
-  onOverride(form: Form): void;
+  onDismiss(): void;
 }
 
-export function Report({ auction, sent: { form, progress, answer, error }, statement, onOverride }: Props) {
+export function Report({ auction, sent, statement, onDismiss }: Props) {
+  const { id, kind, progress, answer, error } = sent;
+  const said = (tone: Tone, text: ComponentChildren) => (
+    <Answer tone={tone} about={answer ?? error}>
+      <div class="bar">
+        <p>{text}</p>
+        {tone !== "good" && (
+          <button type="button" onClick={onDismiss}>
+            Dismiss
+          </button>
+        )}
+      </div>
+    </Answer>
+  );
   if (error) {
-    return <Failure error={error} />;
+    return said("bad", `${noOutcome(sent)}\nThe instruction: ${describe(sent)}.`);
   }
   if (!answer) {
     const { done = 0, total = 0 } = progress ?? {};
     return (
-      <Answer tone="plain" about={form}>
-        {SENDING[form.kind]}
-        {form.kind !== "again" && form.rows.length === 1 && ` on ${form.rows[0]?.lot}`}…
+      <Answer tone="plain" about={id}>
+        {describe(sent)}: sending…
         {total > 1 && ` ${number(done)} of ${number(total)} answered.`}
         <progress aria-label="Sending" max={total || 1} value={done} />
       </Answer>
     );
   }
   const { outcome, atMs } = answer;
-  const [text, tone] = words(form, outcome, auction);
-  const isHere = outcome.auction.id === auction.id;
-  const has = (wanted: Verdict) => outcome.rows.some(({ verdict }) => verdict === wanted);
-  // A cancellation voids every receipt and ends every doubt, but that of a change which is kept for the next listing.
-  const isKept = has("waiting") || (has("unconfirmed") && (form.kind === "replace" || form.kind === "withdraw"));
-  if (isHere && auction.stage === "cancelled" && tone !== "bad" && !isKept) {
+  const [text, tone] = words(kind, outcome);
+  // A cancellation voids every receipt, and ends every doubt.
+  if (auction.stage === "cancelled" && tone !== "bad") {
     return null;
   }
-  if (
-    isHere &&
-    has("unconfirmed") &&
-    tone !== "bad" &&
-    statement &&
-    statement.askedMs > atMs &&
-    answers(statement, outcome)
-  ) {
-    return (
-      <Answer tone="plain" about={answer}>
-        What had no receipt now has its answer, which the table shows.
-      </Answer>
-    );
+  const lackedReceipts = outcome.rows.some(({ verdict }) => verdict === "unconfirmed");
+  if (lackedReceipts && tone !== "bad" && statement && statement.askedMs > atMs && answers(statement, outcome)) {
+    return said("plain", "What had no receipt now has its answer, which the table shows.");
   }
-  const rest = leftOut(form, outcome);
-  const alerts = outcome.caveats.alerts.filter((alert) => !statement?.caveats.alerts.includes(alert));
-  return (
-    <Answer tone={outcome.caveats.alerts.length > 0 ? "bad" : tone} about={answer}>
-      <div class="bar">
-        <p>{[text, ...alerts.map(sentence)].join("\n")}</p>
-        {rest && (
-          <button type="button" onClick={() => onOverride(rest)}>
-            Preview those left out
-          </button>
-        )}
-      </div>
-    </Answer>
-  );
+  const below = statement ? [...statement.caveats.alerts, ...statement.caveats.notes] : [];
+  const { alerts, notes } = outcome.caveats;
+  const more = [...alerts, ...notes].filter((clause) => !below.includes(clause));
+  if (sent.outranDrop) {
+    return said("bad", ["Not dropped: the desk had begun to send it.", text, ...more.map(sentence)].join("\n"));
+  }
+  return said(alerts.length > 0 ? "bad" : tone, [text, ...more.map(sentence)].join("\n"));
 }
 
-/** Why an instruction got no preview, or no outcome. */
+function explain(error: unknown): string {
+  const why = isOutage(error)
+    ? "Too few validators could be reached. Give it again once they can."
+    : sentence(message(error).replace(/^nothing was sent( or stored)?:\s*/, ""));
+  if (error instanceof Declined) {
+    return `${error.unsetBook ? "That book will never count." : "Nothing was sent or stored."}\n${why}`;
+  }
+  return why;
+}
+
+/** A desk that is killed cannot say whether it had begun to send in its last moment. */
+function noOutcome({ error, progress }: Sent): string {
+  if (!(error instanceof Unreachable) || !progress) {
+    return explain(error);
+  }
+  return progress.waiting
+    ? `Not sent by ${progress.at.toLocaleTimeString("en-GB")}, when the desk last answered. A desk that stops forgets what it has not sent. Start 'gavel desk' again, check your bids, and give this again.`
+    : "Not confirmed: the desk stopped while it was sending this, so it may or may not count. Start 'gavel desk' again, and check your bids.";
+}
+
+/** Why an instruction got no preview. */
 export function Failure({ error }: { error: unknown }) {
-  const said = message(error).replace(/^nothing was sent( or stored)?:\s*/, "");
-  const wasSent = error instanceof Declined && error.unsetBook;
   return (
     <Answer tone="bad" about={error}>
-      {error instanceof Declined && (wasSent ? "That book will never count.\n" : "Nothing was sent or stored.\n")}
-      {isOutage(error) ? "Too few validators could be reached. Give it again once they can." : sentence(said)}
+      {explain(error)}
     </Answer>
   );
 }

@@ -4,18 +4,19 @@ import { count, message } from "../ui/format.ts";
 import { usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
 import { Answer } from "./answer.tsx";
-import { type Auction, auctionApi, isOutage, type OwnBid, stands, waits } from "./api.ts";
+import { type Auction, auctionApi, isOutage, type OwnBid, type Waiting, waits } from "./api.ts";
 import { useIsPastClose } from "./auction.tsx";
 import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
 import { Entering } from "./entering.tsx";
-import { confirmed, type Instructions, useInstructions } from "./instructions.ts";
+import { type Instructions, isWaiting, type Sent, useInstructions } from "./instructions.ts";
 import { FailedChanges, Warnings } from "./notices.tsx";
 import { Preview } from "./preview.tsx";
 import { Failure, Report } from "./report.tsx";
 import { useStatement } from "./statement.ts";
 import { type Terms, useTerms } from "./terms.ts";
+import { Unsent } from "./unsent.tsx";
 import { lines } from "./words.ts";
 
 const RETRY_MS = 5_000;
@@ -31,7 +32,7 @@ interface GivingProps {
 
 /** The forms, or the preview in their place. It outlives the close, to say what was never sent. */
 function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
-  const { draft, checking, preview, edit, send, cancel } = instructions;
+  const { draft, checking, sent, preview, edit, confirm, cancel } = instructions;
   const [round, setRound] = useState(0);
   const waiting = bids?.filter(waits).length ?? 0;
   // After a postponement the way round a mistake is to leave bids out, which takes the preview.
@@ -56,10 +57,11 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
           auction={auction}
           draft={shown}
           checking={checking}
+          unsent={sent.filter(isWaiting).length}
           onEdit={edit}
           onSend={() => {
             setRound(round + 1);
-            void send(confirmed(shown), shown);
+            confirm(shown);
           }}
           onCancel={cancel}
         />
@@ -79,7 +81,8 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
         auction={auction}
         open={bidding}
         hidden={shown !== undefined}
-        mayChange={bids?.some((bid) => stands(bid) || waits(bid)) ?? true}
+        bids={bids}
+        given={sent.filter(({ kind, error }) => kind === "place" && !error).flatMap(({ rows }) => rows)}
         round={round}
         onEdit={cancel}
         onForm={preview}
@@ -95,16 +98,22 @@ interface Props {
   outage: boolean;
   /** Whether the cluster refuses this key. */
   barred: boolean;
+  backlog: Waiting[];
   changes: number;
   onChange(): void;
 }
 
-export function Trading({ auction, clockAheadMs, outage, barred, changes, onChange }: Props) {
+export function Trading({ auction, clockAheadMs, outage, barred, backlog, changes, onChange }: Props) {
   const { statement, wasRead, error } = useStatement(auction, changes, onChange);
   const terms = useTerms(auction);
-  const instructions = useInstructions(auction, onChange);
-  const { failure, sent, preview, send, cancel } = instructions;
-  const [changing, setChanging] = useState<OwnBid>();
+  const instructions = useInstructions(
+    auction,
+    backlog.filter((each) => each.auction === auction.id),
+    onChange,
+  );
+  const { draft, failure, sent, send, cancel, abandon, dismiss } = instructions;
+  const [changing, setChanging] = useState<{ bid: OwnBid; shownMs: number }>();
+  const pick = (bid: OwnBid) => setChanging({ bid, shownMs: statement?.askedMs ?? 0 });
   const isPastClose = useIsPastClose(auction, clockAheadMs ?? 0);
   const bidding = auction.stage === "open" && !isPastClose;
   // This machine's clock may be fast, and that must not keep the trader from withdrawing.
@@ -113,6 +122,10 @@ export function Trading({ auction, clockAheadMs, outage, barred, changes, onChan
   const askAwards = async () => (settled ? auctionApi(auction.id).awards() : null);
   const won = usePoll(`${auction.id} ${settled}`, askAwards, RETRY_MS, () => true);
   const bids = statement?.bids ?? [];
+
+  // Its new preview says the same, unless that is clean because the bids had changed.
+  const isRetried = ({ id, wasPreviewed }: Sent) =>
+    draft?.retries === id && (!wasPreviewed || draft.plan.mistakes.length > 0);
 
   // That a preview failed in an outage is stale once that is over.
   useWhenChanged(outage, () => !outage && isOutage(failure) && cancel());
@@ -125,15 +138,12 @@ export function Trading({ auction, clockAheadMs, outage, barred, changes, onChan
           validators have recorded the close.
         </Notice>
       )}
-      {sent.map((each, at) => (
-        <Report
-          key={at}
-          auction={auction}
-          sent={each}
-          statement={statement}
-          onOverride={(form) => preview(form, true)}
-        />
-      ))}
+      {sent
+        .filter((each) => !isWaiting(each) && !isRetried(each))
+        .map((each) => (
+          <Report key={each.id} auction={auction} sent={each} statement={statement} onDismiss={() => dismiss(each)} />
+        ))}
+      <Unsent unsent={sent.filter(isWaiting)} onDrop={abandon} />
       {failure !== undefined && <Failure error={failure} />}
       {!barred && (
         <Giving
@@ -162,18 +172,19 @@ export function Trading({ auction, clockAheadMs, outage, barred, changes, onChan
           wasRead={wasRead}
           bidding={bidding}
           awards={won.value ?? undefined}
-          onChange={mayChange && !barred ? setChanging : undefined}
+          onChange={mayChange && !barred ? pick : undefined}
         />
       )}
       {changing && (
         <Change
+          key={changing.bid.slot}
           terms={terms}
           auction={auction}
-          bid={changing}
+          {...changing}
           bids={bids}
           sent={sent}
           onSend={send}
-          onPreview={preview}
+          onPick={pick}
           onClose={() => setChanging(undefined)}
         />
       )}

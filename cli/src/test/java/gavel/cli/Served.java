@@ -50,8 +50,16 @@ public final class Served implements AutoCloseable {
     }
 
     public HttpResponse<String> post(String path, String json) throws IOException, InterruptedException {
-        HttpRequest request = request(path)
-                .header("content-type", "application/json")
+        return post(request(path), json);
+    }
+
+    /** A slow answer is then a ticket. */
+    public HttpResponse<String> postForTicket(String path, String json) throws IOException, InterruptedException {
+        return post(request(path).header("prefer", "respond-async"), json);
+    }
+
+    private HttpResponse<String> post(HttpRequest.Builder call, String json) throws IOException, InterruptedException {
+        HttpRequest request = call.header("content-type", "application/json")
                 .POST(HttpRequest.BodyPublishers.ofString(json))
                 .build();
         return http.send(request, HttpResponse.BodyHandlers.ofString());

@@ -182,7 +182,12 @@ class StaleAnswersTest {
                 "{" + rows);
         List<String> covered = new ArrayList<>(bodies.keySet());
         // These ask no validator, or give what is proved, is final, or is only a hint.
-        covered.addAll(List.of("/api/proof", "/api/files/{kind}", "/api/answers/{ticket}"));
+        covered.addAll(List.of(
+                "/api/proof",
+                "/api/files/{kind}",
+                "/api/answers/{ticket}",
+                "/api/answers/{ticket}/drop",
+                "/api/waiting"));
         Stream.of("listing", "awards", "end", "pulse").map(prefix::concat).forEach(covered::add);
         assertThat(new YAMLMapper()
                         .readTree(new File("../docs/desk-api.yaml"))

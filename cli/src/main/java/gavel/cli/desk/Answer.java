@@ -4,6 +4,7 @@ import gavel.cli.Errors;
 import gavel.cli.Failure;
 import gavel.client.trader.BookNotSet;
 import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.Slip;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
@@ -39,6 +40,15 @@ record Answer(int status, Object body) {
         return new Answer(
                 status,
                 new Problem(String.valueOf(failure.getMessage()), slips, error.getCause() instanceof BookNotSet));
+    }
+
+    /** Whether it says of an instruction that all is as was asked. */
+    boolean isSuccess() {
+        return switch (body) {
+            case Outcome outcome -> outcome.conclusion() == Outcome.Conclusion.CONFIRMED;
+            case Booked booked -> booked.verdict() == Outcome.Conclusion.CONFIRMED;
+            default -> false;
+        };
     }
 
     void send(RoutingContext http) {

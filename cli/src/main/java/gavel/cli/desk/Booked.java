@@ -13,10 +13,12 @@ import java.util.stream.Stream;
  * What came of a whole book, for a program. A book counts as one, so one verdict says what megabytes of rows would.
  *
  * @param reasons why it is not confirmed
+ * @param notes what is worth knowing even if it is, such as that unchanged rows rank anew
  */
 record Booked(
         Outcome.Conclusion verdict,
         List<String> reasons,
+        List<String> notes,
         Optional<Digest> commit,
         long placed,
         long changed,
@@ -37,6 +39,7 @@ record Booked(
         return new Booked(
                 outcome.conclusion(),
                 reasons,
+                caveats.notes(),
                 outcome.commit(),
                 count(outcome, Action.PLACE),
                 count(outcome, Action.REPLACE),

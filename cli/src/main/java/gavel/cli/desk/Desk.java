@@ -9,11 +9,7 @@ import gavel.client.clock.Times;
 import gavel.client.read.QuorumWatch;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
-import gavel.client.trader.Caller;
 import gavel.client.trader.Means;
-import gavel.client.trader.Outcome;
-import gavel.client.trader.Plan;
-import gavel.client.trader.Progress;
 import gavel.client.trader.Trader;
 import gavel.node.web.Board;
 import gavel.protocol.Listing;
@@ -22,6 +18,7 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.wire.Digest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,16 +102,12 @@ final class Desk {
         return bids(auction).listing();
     }
 
-    Plan plan(Digest auction, Form form) {
-        return bids(auction).plan(form.request(), form.consent());
-    }
-
-    Outcome send(Digest auction, Form form, Progress progress, Caller caller) {
-        return bids(auction).send(form.request(), form.consent(), progress, caller);
-    }
-
-    Booked set(Digest auction, Form.Book book, Progress progress, Caller caller) {
-        return Booked.of(bids(auction).send(book.request(), book.consent(), progress, caller));
+    /** The most time that is left for bidding, if the validators have been heard since the desk started. */
+    Optional<Duration> left(Digest auction) {
+        Located found = locate(auction);
+        return found.client().clock().passedNs().stream()
+                .mapToObj(passedNs -> Duration.ofNanos(found.auction().closeNs() - passedNs))
+                .findFirst();
     }
 
     /** It also has that validator asked what other machines have sent, which then shows in the stored statement. */

@@ -30,10 +30,22 @@ public final class DeskCommand extends TraderAction {
             shifts.begin(new Desk(client, trader, past, shifts));
             if (server == null) {
                 server = untilTheEnd(new DeskServer());
+                dropAtExit(server);
                 String address = server.listen(shifts::current, port);
                 print(Map.of("address", address), out -> out.println("The desk of " + trader.name() + ": " + address));
             }
             return serveUntilHandover(client, shifts);
         }
+    }
+
+    private void dropAtExit(DeskServer running) {
+        Thread hook = new Thread(() -> {
+            long dropped = running.stopWaiting();
+            if (dropped > 0) {
+                System.err.println("gavel: instructions that were still waiting, and were never sent: " + dropped);
+            }
+        });
+        Runtime.getRuntime().addShutdownHook(hook);
+        AutoCloseable _ = untilTheEnd(() -> Runtime.getRuntime().removeShutdownHook(hook));
     }
 }

@@ -1,8 +1,11 @@
 package gavel.cli.desk;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import gavel.client.Futures;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Caller;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Request;
 import gavel.client.trader.Statement;
 import gavel.node.web.LoopbackServer;
 import gavel.node.web.Page;
@@ -17,20 +20,38 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves a {@link Desk} and its page, on the loopback alone. */
 final class DeskServer implements AutoCloseable {
     private static final String AUCTION = "/api/auctions/:auction/";
 
+    /** An open page asks about each of its instructions several times in so long. */
+    private static final Duration LAST_WORD = Duration.ofMillis(1500);
+
+    /** One try at an instruction. */
+    private interface Attempt {
+        Object make(Bids bids, Request request, Progress progress, Caller caller);
+    }
+
+    /** The body of a call that sends bids. */
+    private record Body(Form form, Attempt attempt) {}
+
     private final Gate gate = new Gate();
     private final Tickets tickets = new Tickets();
+    private final Backlog backlog = new Backlog();
     private final Executor threads =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final LoopbackServer server = new LoopbackServer();
@@ -43,8 +64,18 @@ final class DeskServer implements AutoCloseable {
         }));
     }
 
+    /** Drops the instructions that are not sent yet, gives their callers a moment to hear that, and returns how many there were. */
+    long stopWaiting() {
+        long dropped = backlog.stop();
+        if (dropped > 0) {
+            LockSupport.parkNanos(LAST_WORD.toNanos());
+        }
+        return dropped;
+    }
+
     @Override
     public void close() {
+        var _ = backlog.stop();
         server.close();
     }
 
@@ -53,8 +84,7 @@ final class DeskServer implements AutoCloseable {
         router.route().handler(gate::recognisePage);
         // Its status stands for the earlier call's, so a 401 here would say that an earlier desk had changed nothing.
         router.get("/api/answers/:ticket").handler(http -> {
-            String ticket = Objects.requireNonNull(http.pathParam("ticket"));
-            (gate.hasToken(http) ? tickets.collect(ticket) : Tickets.GONE).send(http);
+            (gate.hasToken(http) ? collect(ticket(http)) : Tickets.GONE).send(http);
         });
         router.route().handler(gate::requireToken);
         // Given a form's type, the next handler would decode the body, and log what it cannot.
@@ -64,6 +94,12 @@ final class DeskServer implements AutoCloseable {
         });
         router.post().handler(BodyHandler.create(false).setBodyLimit(Sheet.MAX_BYTES));
 
+        router.post("/api/answers/:ticket/drop")
+                .handler(http -> backlog.drop(ticket(http))
+                        .map(dropped -> new Answer(200, Map.of("dropped", dropped)))
+                        .orElse(Tickets.GONE)
+                        .send(http));
+        router.get("/api/waiting").handler(http -> new Answer(200, backlog.list()).send(http));
         serve(
                 router.get("/api/overview"),
                 (http, _) ->
@@ -74,35 +110,100 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "pulse"), (http, _) -> desk.get().pulse(auction(http)));
         serve(router.get(AUCTION + "end"), (http, _) -> desk.get().end(auction(http)));
         serve(router.get(AUCTION + "awards"), (http, _) -> desk.get().awards(auction(http)));
-        serve(router.post(AUCTION + "plan"), (http, _) -> desk.get().plan(auction(http), form(http)));
-        serve(
-                router.post(AUCTION + "send"),
-                (http, job) -> desk.get().send(auction(http), form(http), job, job.presence.caller()));
-        serve(
-                router.post(AUCTION + "book"),
-                (http, job) -> desk.get()
-                        .set(auction(http), Json.decode(Form.Book.class, bytes(http)), job, job.presence.caller()));
+        serve(router.post(AUCTION + "plan"), (http, _) -> {
+            Form form = form(http);
+            return desk.get().bids(auction(http)).plan(form.request(), form.consent(backlog::slotsOf));
+        });
+        take(router.post(AUCTION + "send"), desk, http -> {
+            Form form = form(http);
+            return new Body(
+                    form,
+                    (bids, request, progress, caller) ->
+                            bids.send(request, form.consent(backlog::slotsOf), progress, caller));
+        });
+        take(router.post(AUCTION + "book"), desk, http -> {
+            Form.Book book = Json.decode(Form.Book.class, bytes(http));
+            return new Body(
+                    book.form(),
+                    (bids, request, progress, caller) ->
+                            Booked.of(bids.send(request, book.consent(), progress, caller)));
+        });
 
         Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         router.errorHandler(413, tooLarge::send);
     }
 
-    /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
-    private void serve(Route route, BiFunction<RoutingContext, Tickets.Job, Object> action) {
+    private void serve(Route route, BiFunction<RoutingContext, Progress, Object> action) {
         route.handler(http -> {
-            Tickets.Job job = new Tickets.Job(new Presence(http));
-            var _ = CompletableFuture.supplyAsync(() -> action.apply(http, job), threads)
-                    .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
-                    .thenAccept(job.answer::complete);
-            boolean collects = "respond-async".equals(http.request().getHeader("prefer"));
-            Future.fromCompletionStage(
-                            collects ? tickets.soon(job) : job.answer,
-                            http.vertx().getOrCreateContext())
+            Tickets.Job job = new Tickets.Job();
+            start(http, job, () -> action.apply(http, job)).onSuccess(answer -> answer.send(http));
+        });
+    }
+
+    /** A caller that takes a ticket can drop its instruction, so that waits for as long as it must. Any other is soon told that nothing was sent. */
+    private void take(Route route, Supplier<Desk> desk, Function<RoutingContext, Body> read) {
+        route.handler(http -> {
+            Tickets.Job job = new Tickets.Job();
+            Presence presence = new Presence(http);
+            Digest auction;
+            Instruction instruction;
+            try {
+                auction = auction(http);
+                instruction = new Instruction(presence.came, presence.heldUp(), presence::isThere, job.answer);
+            } catch (RuntimeException e) {
+                Answer.failure(e).send(http);
+                return;
+            }
+            job.waitsWhile(instruction::isWaiting);
+            Optional<Backlog.Place> place =
+                    takesTicket(http) ? Optional.of(backlog.add(job.ticket, auction, instruction)) : Optional.empty();
+            start(http, job, () -> carryOut(desk, auction, read.apply(http), instruction, place, job))
                     .onSuccess(answer -> {
-                        job.presence.isAnswered();
+                        if (!presence.isAnswered()) {
+                            var _ = instruction.drop("its caller had hung up");
+                        }
                         answer.send(http);
                     });
         });
+    }
+
+    private static Object carryOut(
+            Supplier<Desk> desk,
+            Digest auction,
+            Body body,
+            Instruction instruction,
+            Optional<Backlog.Place> place,
+            Progress progress) {
+        Request request = body.form().request();
+        Supplier<Object> attempt = () -> body.attempt().make(desk.get().bids(auction), request, progress, instruction);
+        if (place.isEmpty()) {
+            return instruction.persist(CompletableFuture.allOf(), Futures.PATIENCE, attempt);
+        }
+        CompletableFuture<?> earlier = place.get().fill(body.form());
+        desk.get().left(auction).ifPresent(left -> instruction.dropAfter(left, "the auction has closed"));
+        return instruction.persist(earlier, ChronoUnit.FOREVER.getDuration(), attempt);
+    }
+
+    /** Each action has a thread of its own, so that those which wait for validators hold up no other. */
+    private Future<Answer> start(RoutingContext http, Tickets.Job job, Supplier<Object> action) {
+        var _ = CompletableFuture.supplyAsync(action, threads)
+                .handle((body, error) -> error == null ? new Answer(200, body) : Answer.failure(error))
+                .thenAccept(job.answer::complete);
+        return Future.fromCompletionStage(
+                takesTicket(http) ? tickets.soon(job) : job.answer, http.vertx().getOrCreateContext());
+    }
+
+    private Answer collect(String ticket) {
+        Answer answer = tickets.collect(ticket);
+        return answer.equals(Tickets.GONE) ? backlog.answer(ticket).orElse(answer) : answer;
+    }
+
+    private static boolean takesTicket(RoutingContext http) {
+        return "respond-async".equals(http.request().getHeader("prefer"));
+    }
+
+    private static String ticket(RoutingContext http) {
+        return Objects.requireNonNull(http.pathParam("ticket"));
     }
 
     /** Every book that was set adds its rows to the earlier amounts, so a program can ask to go without them. */

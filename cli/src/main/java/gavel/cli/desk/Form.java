@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A {@link Request} as the desk's API takes it: rows of text under the columns of a file, whether they were typed or read
@@ -25,8 +27,20 @@ import java.util.function.Function;
  * @param rows for {@code AGAIN}, the bids to leave out
  * @param allow the ids of the slips that the trader means
  * @param shown see {@link Consent}
+ * @param id the caller's own name for it
+ * @param after the ids of earlier instructions that the trader knows of. What they store counts as shown
  */
-record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set<Digest>> shown) {
+record Form(
+        Kind kind,
+        List<Row> rows,
+        Optional<Set<String>> allow,
+        Optional<Set<Digest>> shown,
+        Optional<String> id,
+        Optional<Set<String>> after) {
+    Form(Kind kind, List<Row> rows) {
+        this(kind, rows, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
     enum Kind {
         PLACE,
         BOOK,
@@ -38,7 +52,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
     /**
      * A field that is blank counts as left out.
      *
-     * @param ifLatest see {@link Repricing}
+     * @param slot as a saved list has it. It names no bid, and is here so that a row with nothing else is refused
      * @param unreferenced see {@link BidName}
      * @param delivery see {@link Wish}
      * @param number the row's in its file, for error messages
@@ -51,7 +65,6 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
             Optional<String> reference,
             Optional<String> line,
             Optional<String> slot,
-            Optional<Digest> ifLatest,
             Optional<Boolean> unreferenced,
             Optional<Map<String, String>> delivery,
             Optional<Long> number) {
@@ -84,7 +97,6 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
                     filled(Optional.of(name.reference())),
                     filled(Optional.of(name.line())),
                     filled(Optional.of(name.which())),
-                    Optional.empty(),
                     Optional.of(true).filter(_ -> name.unreferenced()),
                     Optional.of(delivery).filter(cells -> !cells.isEmpty()),
                     name.row());
@@ -120,7 +132,12 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
 
         private Repricing repricing() {
             return new Repricing(
-                    bareName(), requiredAmount(), megawatts(), money(deposit), ifLatest, delivery.orElse(Map.of()));
+                    bareName(),
+                    requiredAmount(),
+                    megawatts(),
+                    money(deposit),
+                    Optional.empty(),
+                    delivery.orElse(Map.of()));
         }
 
         private Money requiredAmount() {
@@ -157,8 +174,8 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
 
     /** A whole book from a program. That sees no preview, so it allows slips by their kind. */
     record Book(List<Row> rows, Optional<Set<Slip.Kind>> allow) {
-        Request request() {
-            return new Form(Kind.BOOK, rows, Optional.empty(), Optional.empty()).request();
+        Form form() {
+            return new Form(Kind.BOOK, rows);
         }
 
         Consent consent() {
@@ -173,7 +190,7 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
             case REPLACE -> rows(Repricing.FILE.read(fileName, file), Row::of);
             case WITHDRAW, AGAIN -> rows(BidName.FILE.read(fileName, file), Row::of);
         };
-        return new Form(kind, rows, Optional.empty(), Optional.empty());
+        return new Form(kind, rows);
     }
 
     Request request() {
@@ -186,8 +203,13 @@ record Form(Kind kind, List<Row> rows, Optional<Set<String>> allow, Optional<Set
         };
     }
 
-    Consent consent() {
-        return new Consent(Set.of(), allow.orElse(Set.of()), shown);
+    /** @param slotsOf gives what the instructions with some ids have stored */
+    Consent consent(Function<Set<String>, Set<Digest>> slotsOf) {
+        Set<Digest> own = slotsOf.apply(after.orElse(Set.of()));
+        return new Consent(
+                Set.of(),
+                allow.orElse(Set.of()),
+                shown.map(slots -> Stream.concat(slots.stream(), own.stream()).collect(Collectors.toSet())));
     }
 
     private <T> List<T> each(Function<Row, T> convert) {

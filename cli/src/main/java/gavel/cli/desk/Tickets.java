@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps slow answers for the page to collect. In an outage, requests that waited for them would take all of the browser's
@@ -21,20 +22,27 @@ final class Tickets {
 
     /** One request's answer, and how far it has come. */
     static final class Job implements Progress {
-        private record UnderWay(String ticket, int done, int total) {}
+        /** @param waiting whether it is an instruction of which nothing is stored or sent yet */
+        private record UnderWay(String ticket, int done, int total, boolean waiting) {}
 
         final CompletableFuture<Answer> answer = new CompletableFuture<>();
-        final Presence presence;
-        private final String ticket = UUID.randomUUID().toString();
-        private volatile UnderWay underWay = new UnderWay(ticket, 0, 0);
+        final String ticket = UUID.randomUUID().toString();
+        private volatile BooleanSupplier isWaiting = () -> false;
+        private int done;
+        private int total;
 
-        Job(Presence presence) {
-            this.presence = presence;
+        void waitsWhile(BooleanSupplier condition) {
+            isWaiting = condition;
         }
 
         @Override
-        public void sent(int done, int total) {
-            underWay = new UnderWay(ticket, done, total);
+        public synchronized void sent(int done, int total) {
+            this.done = done;
+            this.total = total;
+        }
+
+        private synchronized Answer underWay() {
+            return new Answer(202, new UnderWay(ticket, done, total, isWaiting.getAsBoolean()));
         }
     }
 
@@ -50,7 +58,7 @@ final class Tickets {
                     var _ = job.answer.thenRunAsync(
                             () -> slow.remove(job.ticket),
                             CompletableFuture.delayedExecutor(KEPT.toMillis(), TimeUnit.MILLISECONDS));
-                    return new Answer(202, job.underWay);
+                    return job.underWay();
                 });
     }
 
@@ -60,8 +68,7 @@ final class Tickets {
             return GONE;
         }
         if (!job.answer.isDone()) {
-            job.presence.asks();
-            return new Answer(202, job.underWay);
+            return job.underWay();
         }
         slow.remove(ticket);
         return job.answer.join();

@@ -24,6 +24,6 @@ public interface Caller {
         return true;
     }
 
-    /** Is told the slots of the request's new entries, once they are on disk. */
+    /** Is told the slots of the request's new entries, once they are on disk. A book's commit is among them, though it has yet to be sent. */
     default void stored(List<Digest> slots) {}
 }

@@ -97,7 +97,10 @@ final class Command {
             throw stopped(caller, stored);
         }
         try {
-            caller.stored(stored.sealed().stream().map(word -> word.slot).toList());
+            caller.stored(Stream.concat(
+                            stored.sealed().stream().map(word -> word.slot),
+                            stored.commit().map(commit -> commit.slot(auction.id, auction.trader.shard, 0)).stream())
+                    .toList());
             return new Delivery(auction, request, stored, progress, patience).deliver();
         } catch (BookNotSet e) {
             throw e;

@@ -1,0 +1,150 @@
+package gavel.cli.desk;
+
+import gavel.client.clock.Moment;
+import gavel.client.trader.Caller;
+import gavel.client.trader.NotSent;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * One call that may send bids, from when it came until its entries are stored. Until then it is only in memory, and can be dropped.
+ * Exactly one of {@link #drop} and {@link #goesAhead} succeeds, so whoever hears that it was dropped knows that it is never sent.
+ * Thread-safe.
+ */
+final class Instruction implements Caller {
+    /** A try in an outage usually takes far longer by itself. */
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    /** No instruction takes so long to be read while validators answer. */
+    private static final Duration USUAL = Duration.ofSeconds(2);
+
+    private enum State {
+        WAITING,
+        DROPPED,
+        GONE_AHEAD,
+        /** It was stopped before it came so far, as by the close. */
+        STOPPED
+    }
+
+    final CompletableFuture<Answer> answer;
+
+    private final Moment came;
+    private final Duration heldUp;
+    private final BooleanSupplier callerIsThere;
+    private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
+    private State state = State.WAITING;
+    private boolean wasSlow;
+    private volatile boolean isBook;
+    private volatile List<Digest> slots = List.of();
+
+    /**
+     * @param answer whoever completes it ends the instruction
+     * @param callerIsThere may block
+     */
+    Instruction(Moment came, Duration heldUp, BooleanSupplier callerIsThere, CompletableFuture<Answer> answer) {
+        this.came = came;
+        this.heldUp = heldUp;
+        this.callerIsThere = callerIsThere;
+        this.answer = answer;
+        var _ = answer.thenRun(() -> {
+            var _ = leave(State.STOPPED);
+            turn.complete(true);
+        });
+    }
+
+    @Override
+    public Moment given() {
+        return came;
+    }
+
+    @Override
+    public Duration heldUp() {
+        return heldUp;
+    }
+
+    @Override
+    public boolean goesAhead() {
+        return callerIsThere.getAsBoolean() && leave(State.GONE_AHEAD);
+    }
+
+    @Override
+    public void stored(List<Digest> stored) {
+        slots = stored;
+        // What was given behind a waiting book is meant to follow it, and a book counts only with its commit.
+        if (!(isBook && hasWaited())) {
+            turn.complete(true);
+        }
+    }
+
+    /** The entries that it has stored. */
+    List<Digest> slots() {
+        return slots;
+    }
+
+    /** Completes when the next instruction may be read and planned. */
+    CompletableFuture<Boolean> turn() {
+        return turn;
+    }
+
+    void isABook() {
+        isBook = true;
+    }
+
+    synchronized boolean isWaiting() {
+        return state == State.WAITING;
+    }
+
+    /** Whether it waits, or did, for longer than its trader can be expected to watch. */
+    synchronized boolean hasWaited() {
+        return isWaiting() ? came.until(Moment.now()).compareTo(USUAL) > 0 : wasSlow;
+    }
+
+    /** Returns whether it has been dropped, now or before. It has not if it was being sent, or had its answer. */
+    boolean drop(String why) {
+        if (leave(State.DROPPED)) {
+            answer.complete(Answer.problem(409, "nothing was sent or stored: " + why));
+        }
+        synchronized (this) {
+            return state == State.DROPPED;
+        }
+    }
+
+    void dropAfter(Duration left, String why) {
+        var _ = turn.copy().orTimeout(left.toNanos(), TimeUnit.NANOSECONDS).exceptionally(_ -> drop(why));
+    }
+
+    /** Waits for the earlier instructions' turns, and then tries until a quorum has been read. No try begins after the patience. */
+    <T> T persist(CompletableFuture<?> earlier, Duration patience, Supplier<T> attempt) {
+        var _ = CompletableFuture.anyOf(earlier, answer).join();
+        while (isWaiting()) {
+            try {
+                return attempt.get();
+            } catch (NotSent e) {
+                if (!isWaiting() || came.until(Moment.now()).compareTo(patience) > 0 || !callerIsThere.getAsBoolean()) {
+                    throw e;
+                }
+                var _ = turn.copy()
+                        .completeOnTimeout(false, PAUSE.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            }
+        }
+        // Whoever dropped it gives the answer.
+        var _ = answer.join();
+        throw new CancellationException();
+    }
+
+    private synchronized boolean leave(State next) {
+        if (!isWaiting()) {
+            return false;
+        }
+        wasSlow = hasWaited();
+        state = next;
+        return true;
+    }
+}

@@ -1,0 +1,133 @@
+package gavel.cli.desk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.client.clock.Moment;
+import gavel.protocol.file.Json;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+    private static final Digest TODAY = Digest.fromHex("01".repeat(32));
+    private static final Digest TOMORROW = Digest.fromHex("02".repeat(32));
+    private static final Digest SLOT = Digest.fromHex("03".repeat(32));
+    private static final Form.Row ROW = Json.decode(Form.Row.class, "{\"lot\":\"north\"}");
+
+    private record Given(Instruction instruction, CompletableFuture<?> earlier) {
+        void store() {
+            assertThat(instruction.goesAhead()).isTrue();
+            instruction.stored(List.of(SLOT));
+        }
+
+        void fail() {
+            instruction.answer.complete(Answer.problem(400, "a mistake"));
+        }
+    }
+
+    private final Backlog backlog = new Backlog();
+
+    @Test
+    void anInstructionWaitsForEveryEarlierOneInItsAuction() {
+        Given first = give("first");
+        Given second = give("second");
+        Given third = give("third");
+        assertThat(first.earlier).isDone();
+        assertThat(give("other", TOMORROW, Form.Kind.WITHDRAW, 1).earlier).isDone();
+
+        assertThat(backlog.drop("second")).contains(true);
+        assertThat(second.instruction.goesAhead()).isFalse();
+        assertThat(third.earlier).isNotDone();
+        first.store();
+        assertThat(third.earlier).isDone();
+        assertThat(backlog.slotsOf(Set.of("first"))).containsExactly(SLOT);
+        assertThat(backlog.slotsOf(Set.of("second", "unknown"))).isEmpty();
+    }
+
+    @Test
+    void aBookThatWaitedKeepsItsTurnUntilItHasItsAnswer() {
+        Given book = give("book", TODAY, Form.Kind.BOOK, 1);
+        Given next = give("next");
+        book.store();
+        assertThat(next.earlier).isNotDone();
+        book.fail();
+        assertThat(next.earlier).isDone();
+    }
+
+    @Test
+    void anInstructionIsDroppedOrGoesAheadAndNeverBoth() {
+        for (int round = 0; round < 2_000; round++) {
+            Instruction instruction = aMinuteOld();
+            CompletableFuture<Boolean> goes = CompletableFuture.supplyAsync(instruction::goesAhead);
+            boolean isDropped =
+                    CompletableFuture.supplyAsync(() -> instruction.drop("no")).join();
+            assertThat(goes.join()).isNotEqualTo(isDropped);
+            assertThat(instruction.answer.isDone()).isEqualTo(isDropped);
+        }
+    }
+
+    @Test
+    void aFailureIsListedUntilItIsDismissedEvenIfItsDropCameTooLate() {
+        Given given = give("ticket");
+        given.store();
+        assertThat(backlog.drop("ticket")).contains(false);
+        given.fail();
+        assertThat(backlog.list()).extracting(Backlog.Listed::waiting).containsExactly(false);
+        assertThat(backlog.answer("ticket").map(Answer::status)).contains(400);
+
+        assertThat(backlog.drop("ticket")).contains(false);
+        assertThat(backlog.list()).isEmpty();
+        assertThat(backlog.drop("unknown")).isEmpty();
+    }
+
+    @Test
+    void onlySoManyWaitAndADropMakesRoom() {
+        IntStream.range(0, Backlog.MOST_INSTRUCTIONS).forEach(number -> give("ticket " + number));
+        assertThatThrownBy(() -> give("one more")).hasMessageStartingWith("nothing was sent");
+        assertThat(backlog.drop("ticket 7")).contains(true);
+        assertThat(give("after the drop").instruction.isWaiting()).isTrue();
+    }
+
+    @Test
+    void andOnlySoManyRows() {
+        give("large", TODAY, Form.Kind.BOOK, Backlog.MOST_ROWS - 1);
+        assertThatThrownBy(() -> give("two", TODAY, Form.Kind.BOOK, 2)).hasMessageStartingWith("nothing was sent");
+        assertThat(give("one").instruction.isWaiting()).isTrue();
+    }
+
+    @Test
+    void aDeskThatStopsDropsWhatWaitsAndWhatStillComes() {
+        Given sending = give("sending");
+        Given waiting = give("waiting");
+        sending.store();
+        assertThat(backlog.stop()).isOne();
+        assertThat(sending.instruction.answer).isNotDone();
+        for (Given dropped : List.of(waiting, give("late"))) {
+            assertThat(dropped.instruction.goesAhead()).isFalse();
+            assertThat(dropped.instruction.answer.join().status()).isEqualTo(409);
+        }
+    }
+
+    private Given give(String ticket) {
+        return give(ticket, TODAY, Form.Kind.WITHDRAW, 1);
+    }
+
+    private Given give(String ticket, Digest auction, Form.Kind kind, int rows) {
+        Instruction instruction = aMinuteOld();
+        Form form = new Form(kind, Collections.nCopies(rows, ROW));
+        return new Given(instruction, backlog.add(ticket, auction, instruction).fill(form));
+    }
+
+    private static Instruction aMinuteOld() {
+        Moment now = Moment.now();
+        long minuteNs = Duration.ofMinutes(1).toNanos();
+        Moment came = new Moment(now.wallNs() - minuteNs, now.stopwatchNs() - minuteNs);
+        return new Instruction(came, Duration.ZERO, () -> true, new CompletableFuture<>());
+    }
+}

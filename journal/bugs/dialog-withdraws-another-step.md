@@ -1,0 +1,15 @@
+# The desk's Withdraw ended another step than the one shown
+
+**Found by** a model tester in a browser, in 6 of 7 tries.
+
+**How it showed.** The dialog showed 50 MW at 25.00 on line 2. Another desk's book moved that step to line 3, and put 70 MW at 35.00 on line 2. Withdraw then ended the 70 MW, and the 50 MW won.
+Once the page had caught up, its preview offered the line's new bid too.
+
+**Cause.** The dialog named the bid by a slot, which the library took for its line. Only Replace also said which entry it expected there, and that check failed even if a book had left the step as it was.
+
+**Fix.** Every action of the dialog and of a preview names a lot and a line, and carries the slots that the page showed. Nothing is sent unless the line still has that bid, or the same words sealed again.
+A dialog whose bid has changed lists the lot's bids, and the trader picks one.
+
+**Cost.** A withdrawal from a file now stops for a new amount too, and takes a second preview.
+
+**Tests.** `desk-megawatts.test.ts` and `meant.test.ts`.
