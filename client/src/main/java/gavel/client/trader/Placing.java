@@ -41,7 +41,6 @@ final class Placing {
     /** By what they ask, the bids that may have had another line than their rows get now, and that have ended since. */
     private final Map<Optional<Ask>, List<Word>> endedElsewhere;
 
-    private final boolean awaitsOwnBook;
     private final Optional<Slip> unread;
 
     private Placing(Planner planner, String lot, List<Row> rows, Map<Integer, Step> steps) {
@@ -68,12 +67,17 @@ final class Placing {
                 + others.stream().map(bid -> bid.id.line()).sorted().toList().hashCode();
         this.endedElsewhere = endedElsewhere();
         this.unread = unread().map(why -> Slip.about(Slip.Kind.UNREAD, why, why));
-        this.awaitsOwnBook = staged.stream().anyMatch(Word::isOwn);
     }
 
     static void plan(Planner planner, List<Wish> wishes) {
         Map<Integer, Step> steps = new TreeMap<>();
-        Rows.of(planner, wishes).forEach((lot, rows) -> new Placing(planner, lot, rows, steps).place());
+        Map<String, List<Row>> byLot = Rows.of(planner, wishes);
+        byLot.forEach((lot, rows) -> new Placing(planner, lot, rows, steps).place());
+        planner.view
+                .lotsAwaitingACommit(Word::isOwn, byLot::containsKey)
+                .findFirst()
+                .map("a book from this folder may yet change your bids on %s: set a book again first"::formatted)
+                .ifPresent(planner::mistake);
         steps.values().forEach(planner::add);
     }
 
@@ -143,9 +147,6 @@ final class Placing {
             return Optional.of(taken(row, holder.get()));
         } else if (row.naming() == Naming.POSITION && allowsFurther()) {
             return Optional.of(wish.mistake("line", "a further bid needs " + nameOfItsOwn(wish)));
-        } else if (awaitsOwnBook) {
-            return Optional.of(wish.mistake(
-                    "lot", "a book from this folder has rows on this lot, and may yet count: set a book again first"));
         }
         return withItsReference(row)
                 .or(() -> doubled(row, line)
@@ -171,9 +172,7 @@ final class Placing {
      * reached is not among them, since a thief may have been the one to end it. Nor is one that only moved.
      */
     private Map<Optional<Ask>, List<Word>> endedElsewhere() {
-        Stream<LineView> untouchedVoid = view.voidOn(lot).stream()
-                .filter(line -> view.line(line.id()).top().isEmpty());
-        Set<Object> last = Stream.concat(view.on(lot).stream(), untouchedVoid)
+        Set<Object> last = Stream.concat(view.on(lot).stream(), view.voidLines(lot))
                 .flatMap(line -> line.top().stream())
                 .map(Placing::identity)
                 .collect(Collectors.toSet());

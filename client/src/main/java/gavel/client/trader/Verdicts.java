@@ -209,16 +209,26 @@ final class Verdicts {
                 .filter(step -> doubt.isEmpty()
                         && step.action() == Action.WITHDRAW
                         && step.from().isEmpty())
-                .filter(step -> sweeps.containsKey(step.lot())
-                        ? view.bidsEverOn(step.lot()).findAny().isEmpty()
-                        : view.line(step.id()).shown().isEmpty()
-                                && view.voidLine(step.id()).isEmpty())
+                .filter(step -> !hasHadABid(step))
                 .map(step ->
                         "no bid of yours shows on %s, so none was withdrawn. One that is still on its way there will not count"
                                 .formatted(
                                         sweeps.containsKey(step.lot())
                                                 ? step.lot()
                                                 : "line " + step.line() + " of " + step.lot()));
+    }
+
+    /** That may also be a row of a book that has no commit. */
+    private boolean hasHadABid(Step step) {
+        boolean isOfTheLot = sweeps.containsKey(step.lot());
+        Stream<Word> bids = isOfTheLot
+                ? view.bidsEverOn(step.lot())
+                : Stream.concat(Stream.of(view.line(step.id())), view.voidLine(step.id()).stream())
+                        .flatMap(line -> line.shown().stream());
+        return bids.findAny().isPresent()
+                || view.present().sets().staged().stream()
+                        .anyMatch(row -> !row.isWithdrawal()
+                                && (isOfTheLot ? row.id.lot().equals(step.lot()) : row.id.equals(step.id())));
     }
 
     private Optional<String> besideBook() {

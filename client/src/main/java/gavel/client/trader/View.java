@@ -36,8 +36,10 @@ final class View {
      *
      * @param voided the lines that its {@link #isVoid void} words made
      * @param sweeps the present listing's, highest first, down to one that has its receipt
+     * @param earlierSweeps the same of the cancelled listings
      */
-    private record Lot(Map<Line, LineView> lines, Map<Line, LineView> voided, List<Word> sweeps) {}
+    private record Lot(
+            Map<Line, LineView> lines, Map<Line, LineView> voided, List<Word> sweeps, List<Word> earlierSweeps) {}
 
     private final AuctionInfo auction;
     private final List<Words> listings;
@@ -196,7 +198,7 @@ final class View {
     LineView line(LineId id) {
         Lot lot = lot(id.lot());
         LineView line = lot.lines().get(id.line());
-        return line != null ? line : new LineView(this, id, lot.sweeps(), List.of());
+        return line != null ? line : new LineView(this, id, lot.sweeps(), lot.earlierSweeps());
     }
 
     /** The present listing's latest sweeps over the lot, highest first. */
@@ -213,12 +215,23 @@ final class View {
         return Optional.ofNullable(lot(id.lot()).voided().get(id.line()));
     }
 
-    /** The lines that have only void words, and that no book or withdrawal of their lot has dealt with since. */
+    /** The void lines for which nothing has been given since, nor for their lots or the book. */
     Stream<LineView> voidLines() {
-        return lots().map(this::lot)
-                .filter(lot -> lot.sweeps().stream().noneMatch(Word::isProven))
-                .flatMap(lot -> lot.voided().values().stream()
-                        .filter(line -> !lot.lines().containsKey(line.id().line())));
+        return lots().flatMap(this::voidLines);
+    }
+
+    Stream<LineView> voidLines(String lot) {
+        return voidOn(lot).stream().filter(line -> !isPast(line.all().getFirst(), line.id()));
+    }
+
+    /** A thief may have given any date, and whatever has another key came later. */
+    private boolean isPast(Word last, LineId id) {
+        LineView line = line(id);
+        return line.givenBids().findAny().isPresent()
+                || line.top()
+                        .filter(top -> !top.entry.key(0).equals(last.entry.key(0))
+                                || top.precedence.date().overrides(last.precedence.date()))
+                        .isPresent();
     }
 
     /** Those that have ended or are void too. */
@@ -332,21 +345,22 @@ final class View {
                     : index(List.of(present()), name, word -> !isVoid(word) && word.precedence.revision() < end);
             List<Word> sweeps = latestSweeps(here, name);
             Map<Line, LineView> lines = new LinkedHashMap<>();
-            if (listings.size() > 1) {
-                // The trader was told that a refused word never counts, so a postponement does not bring it back.
-                index(
-                                listings.subList(0, listings.size() - 1),
-                                name,
-                                word -> !isVoid(word) && !word.wasRefusedForItself())
-                        .on(name)
-                        .forEach((line, earlier) -> lines.put(
-                                line,
-                                new LineView(this, new LineId(name, line), since(here, earlier, sweeps), earlier)));
-            }
+            // The trader was told that a refused word never counts, so a postponement does not bring it back.
+            LineIndex before = index(
+                    listings.subList(0, listings.size() - 1),
+                    name,
+                    word -> !isVoid(word) && !word.wasRefusedForItself());
+            before.on(name)
+                    .forEach((line, earlier) -> lines.put(
+                            line, new LineView(this, new LineId(name, line), since(here, earlier, sweeps), earlier)));
             here.on(name)
                     .forEach((line, words) -> lines.computeIfAbsent(
                             line, _ -> new LineView(this, new LineId(name, line), words, List.of())));
-            return new Lot(lines, isWhole && listings.size() == 1 ? Map.of() : voidLines(name), sweeps);
+            return new Lot(
+                    lines,
+                    isWhole && listings.size() == 1 ? Map.of() : indexVoid(name),
+                    sweeps,
+                    latestSweeps(before, name));
         });
     }
 
@@ -377,7 +391,7 @@ final class View {
                 .toList();
     }
 
-    private Map<Line, LineView> voidLines(String lot) {
+    private Map<Line, LineView> indexVoid(String lot) {
         LineIndex voided = index(listings, lot, this::isVoid);
         // A book with a row here was set while the lot took bids, so it withdrew the others before they were void.
         voided.words(lot)

@@ -249,7 +249,14 @@ class PlacingTest {
     @Test
     void aBookFromTheFolderThatMayYetCountStopsSingleBidsOnItsLots() {
         main.send(Way.HELD, book(wish("north", 30, ""), wish("north", 20, "")));
-        assertThat(main.mistakes(place("north", 20))).singleElement().asString().contains("set a book again");
+        assertThat(main.mistakes(place("north", 20))).last().asString().contains("set a book again");
         assertThat(main.mistakes(place("south", 20))).isEmpty();
+    }
+
+    @Test
+    void noRowStandsAlreadyWhileTheFoldersBookMayYetEndIt() {
+        main.send(place("south", 50));
+        main.send(Way.HELD, book());
+        assertThat(main.mistakes(place("south", 50))).singleElement().asString().contains("set a book again");
     }
 }

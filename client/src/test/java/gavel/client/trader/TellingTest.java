@@ -91,6 +91,17 @@ class TellingTest {
     }
 
     @Test
+    void aVoidBidIsListedUntilSomethingLaterIsGivenForIt() {
+        main.send(book(wish("east", 50, ""), wish("south", 40, ""), wish("south", 30, "")));
+        auction.postpone(500, "north");
+        assertThat(main.list()).containsExactly("east 50 excluded", "south 40 excluded", "south 30 excluded");
+        auction.postpone();
+        main.send(withdraw("south"));
+        auction.postpone();
+        assertThat(main.list()).containsExactly("east 50 excluded");
+    }
+
+    @Test
     void aWithdrawalOfALotHasARowForEachBidAndCanBeRepeated() {
         main.send(place("north", 100, 90));
         assertThat(main.send(withdraw("north")))
