@@ -131,13 +131,7 @@ record Form(
         }
 
         private Repricing repricing() {
-            return new Repricing(
-                    bareName(),
-                    requiredAmount(),
-                    megawatts(),
-                    money(deposit),
-                    Optional.empty(),
-                    delivery.orElse(Map.of()));
+            return new Repricing(bareName(), requiredAmount(), megawatts(), money(deposit), delivery.orElse(Map.of()));
         }
 
         private Money requiredAmount() {

@@ -15,6 +15,7 @@ import gavel.client.trader.Trader;
 import gavel.protocol.Money;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -154,8 +155,8 @@ abstract class Changing extends Sending {
             if (amount == null) {
                 throw new Failure(Exit.BAD_INPUT, "give the new AMOUNT after the BID, or name a file with --file");
             }
-            return new Request.Replace(List.of(new Repricing(
-                    bid, amount, Optional.ofNullable(quantity), Optional.ofNullable(deposit), Optional.empty())));
+            return new Request.Replace(List.of(
+                    new Repricing(bid, amount, Optional.ofNullable(quantity), Optional.ofNullable(deposit), Map.of())));
         }
 
         @Override

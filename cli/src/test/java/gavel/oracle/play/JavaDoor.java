@@ -93,7 +93,7 @@ final class JavaDoor implements Door {
     }
 
     private static Repricing repricing(BidName name, Wish wish) {
-        return new Repricing(name, wish.amount(), wish.quantity(), wish.deposit(), Optional.empty());
+        return new Repricing(name, wish.amount(), wish.quantity(), wish.deposit(), Map.of());
     }
 
     private static Wish wish(Row row) {

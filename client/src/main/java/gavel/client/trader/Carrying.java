@@ -34,10 +34,9 @@ final class Carrying {
                 .ifPresent(why -> planner.mistake("no bid is known to wait, but " + why));
         view.lines()
                 .forEach(line -> line.earlierTop().ifPresent(last -> again(line, last, excepted.contains(line.id()))));
-        // The trader may be relying on this command, so it is told of each void bid until it has decided about that
-        // lot.
+        // The trader may be relying on this command, so it is told of each void bid.
         view.voidLines()
-                .filter(line -> view.on(line.id().lot()).isEmpty() && !excepted.contains(line.id()))
+                .filter(line -> !excepted.contains(line.id()))
                 .forEach(line -> line.earlierBid().ifPresent(bid -> leaveOutVoid(line, bid)));
     }
 
@@ -63,7 +62,7 @@ final class Carrying {
         if (last.isWithdrawal() && !isKnownOnlyHere(line, last)) {
             return;
         }
-        if (view.counts(top)) {
+        if (view.counts(top) && !isOlderCopy(line, top, last)) {
             if (top.precedence.revision() == copied(last).value() && top.id.equals(line.id())) {
                 planner.resend(top);
                 planner.add(
@@ -77,6 +76,14 @@ final class Carrying {
         } else {
             carry(line, last, isExcepted);
         }
+    }
+
+    /** Its maker did not know the last word. A copy is no instruction, so it gives way. */
+    private boolean isOlderCopy(LineView line, Word top, Word last) {
+        long revision = top.precedence.revision();
+        return revision < copied(last).value()
+                && line.all().stream()
+                        .anyMatch(word -> view.age(word) > 0 && copied(word).value() == revision);
     }
 
     /** Another machine would copy the bid that such a withdrawal ends, unless the new listing has the withdrawal too. */

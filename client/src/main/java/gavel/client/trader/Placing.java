@@ -71,13 +71,7 @@ final class Placing {
 
     static void plan(Planner planner, List<Wish> wishes) {
         Map<Integer, Step> steps = new TreeMap<>();
-        Map<String, List<Row>> byLot = Rows.of(planner, wishes);
-        byLot.forEach((lot, rows) -> new Placing(planner, lot, rows, steps).place());
-        planner.view
-                .lotsAwaitingACommit(Word::isOwn, byLot::containsKey)
-                .findFirst()
-                .map("a book from this folder may yet change your bids on %s: set a book again first"::formatted)
-                .ifPresent(planner::mistake);
+        Rows.of(planner, wishes).forEach((lot, rows) -> new Placing(planner, lot, rows, steps).place());
         steps.values().forEach(planner::add);
     }
 

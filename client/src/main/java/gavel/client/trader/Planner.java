@@ -81,6 +81,7 @@ final class Planner {
         Planner planner = new Planner(setting, request, consent);
         planner.makeSteps();
         new Previewed(planner.view, consent).outdated(planner.steps).forEach(planner::mistake);
+        planner.checkOwnBook();
         planner.checkFunds();
         return planner.planned();
     }
@@ -203,6 +204,17 @@ final class Planner {
             case Request.Replace(List<Repricing> repricings) -> new Changing(this).replace(repricings);
             case Request.Withdraw(List<BidName> names) -> new Changing(this).withdraw(names);
             case Request.Again(List<BidName> without) -> new Carrying(this).again(without);
+        }
+    }
+
+    /** Whether a bid stands already, or still waits, depends on a book that is neither confirmed nor given up. */
+    private void checkOwnBook() {
+        if (request instanceof Request.Place || request instanceof Request.Again) {
+            Set<String> lots = steps.stream().map(Step::lot).collect(Collectors.toSet());
+            view.lotsAwaitingACommit(Word::isOwn, lots::contains)
+                    .findFirst()
+                    .map("a book from this folder may yet change your bids on %s: set a book again first"::formatted)
+                    .ifPresent(this::mistake);
         }
     }
 

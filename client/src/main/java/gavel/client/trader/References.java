@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -43,10 +44,18 @@ final class References {
 
     Set<Long> marks(String lot, String reference) {
         Set<Long> marks = new HashSet<>(lot(lot).marks().getOrDefault(reference, Set.of()));
-        secrets.stream()
-                .filter(it -> it.terms().lot(lot).isPresent())
-                .forEach(it -> marks.add(it.secrets().mark(it.terms().position(lot), reference)));
+        hashes(lot, reference).forEach(marks::add);
         return marks;
+    }
+
+    /** If its reference decided the bid's line, those that it decides under each of the folder's keys. */
+    Stream<LineId> namedLines(Word bid) {
+        String lot = bid.id.lot();
+        List<LineId> lines = secrets.stream()
+                .map(it -> new LineId(
+                        lot, it.secrets().namedLine(it.terms().listing().name(), lot, of(bid))))
+                .toList();
+        return lines.contains(bid.id) ? lines.stream() : Stream.empty();
     }
 
     /** Every bid on the lot that has had the reference, the void ones too. */
@@ -67,9 +76,13 @@ final class References {
 
     /** Whether both have one reference, or neither has any. */
     boolean areAlike(Word bid, Word other) {
-        return bid.name() == other.name()
-                || (!of(bid).isEmpty() && fits(other, of(bid)))
-                || (!of(other).isEmpty() && fits(bid, of(other)));
+        return bid.name() == other.name() || (!of(bid).isEmpty() && of(bid).equals(of(other)));
+    }
+
+    private LongStream hashes(String lot, String reference) {
+        return secrets.stream()
+                .filter(it -> it.terms().lot(lot).isPresent())
+                .mapToLong(it -> it.secrets().mark(it.terms().position(lot), reference));
     }
 
     private Lot lot(String name) {
@@ -80,6 +93,9 @@ final class References {
             for (Word bid : named) {
                 if (!bid.reference.isEmpty()) {
                     lot.texts().put(bid.mark, bid.reference);
+                    if (secrets.size() > 1 && !lot.marks().containsKey(bid.reference)) {
+                        hashes(name, bid.reference).forEach(mark -> lot.texts().put(mark, bid.reference));
+                    }
                     lot.marks()
                             .computeIfAbsent(bid.reference, _ -> new HashSet<>())
                             .add(bid.mark);

@@ -2,7 +2,6 @@ package gavel.client.trader;
 
 import gavel.protocol.Money;
 import gavel.sheet.Sheet;
-import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,16 +11,10 @@ import java.util.Optional;
  *
  * @param quantity whole MW. On a divisible lot it is stated with every price, since another machine may have changed it
  * @param deposit empty to keep the bid's
- * @param ifLatest a preview's {@link Plan.Step#latest}. If the bid has changed since, this row alone is left out
  * @param delivery see {@link Wish}
  */
 public record Repricing(
-        BidName bid,
-        Money amount,
-        Optional<Integer> quantity,
-        Optional<Money> deposit,
-        Optional<Digest> ifLatest,
-        Map<String, String> delivery) {
+        BidName bid, Money amount, Optional<Integer> quantity, Optional<Money> deposit, Map<String, String> delivery) {
     /** A file of new bids with its amounts edited is such a file. */
     public static final Sheet.Layout<Repricing> FILE = new Sheet.Layout<>(
             List.of("lot", "amount"),
@@ -32,7 +25,6 @@ public record Repricing(
                     Wish.amountIn(row),
                     row.optionalMegawatts("quantity"),
                     row.deposit(),
-                    Optional.empty(),
                     StatedDelivery.in(row)));
 
     public Repricing {
@@ -40,21 +32,12 @@ public record Repricing(
         delivery = Map.copyOf(delivery);
     }
 
-    public Repricing(
-            BidName bid, Money amount, Optional<Integer> quantity, Optional<Money> deposit, Optional<Digest> ifLatest) {
-        this(bid, amount, quantity, deposit, ifLatest, Map.of());
-    }
-
-    public Repricing(BidName bid, Money amount, Optional<Money> deposit, Optional<Digest> ifLatest) {
-        this(bid, amount, Optional.empty(), deposit, ifLatest);
-    }
-
     public Repricing(BidName bid, Money amount, Optional<Money> deposit) {
-        this(bid, amount, deposit, Optional.empty());
+        this(bid, amount, Optional.empty(), deposit, Map.of());
     }
 
     public Repricing withQuantity(int megawatts) {
-        return new Repricing(bid, amount, Optional.of(megawatts), deposit, ifLatest, delivery);
+        return new Repricing(bid, amount, Optional.of(megawatts), deposit, delivery);
     }
 
     Ask ask() {

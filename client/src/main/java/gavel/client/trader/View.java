@@ -221,7 +221,10 @@ final class View {
     }
 
     Stream<LineView> voidLines(String lot) {
-        return voidOn(lot).stream().filter(line -> !isPast(line.all().getFirst(), line.id()));
+        return voidOn(lot).stream()
+                .filter(line -> Stream.concat(
+                                Stream.of(line.id()), line.shown().stream().flatMap(references::namedLines))
+                        .noneMatch(id -> isPast(line.all().getFirst(), id)));
     }
 
     /** A thief may have given any date, and whatever has another key came later. */
@@ -314,7 +317,7 @@ final class View {
                 .stream()
                 .flatMap(member -> lots().filter(lots)
                         .filter(lot -> on(lot).stream()
-                                .flatMap(line -> line.possibleBid().stream())
+                                .flatMap(line -> line.liveBid().stream())
                                 .anyMatch(bid -> LotHistory.sweeps(member.precedence.date(), bid.precedence.date()))));
         return Stream.concat(
                 staged().entrySet().stream()

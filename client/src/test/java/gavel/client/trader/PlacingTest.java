@@ -249,7 +249,10 @@ class PlacingTest {
     @Test
     void aBookFromTheFolderThatMayYetCountStopsSingleBidsOnItsLots() {
         main.send(Way.HELD, book(wish("north", 30, ""), wish("north", 20, "")));
-        assertThat(main.mistakes(place("north", 20))).last().asString().contains("set a book again");
+        assertThat(main.mistakes(place("north", 30, 20)))
+                .singleElement()
+                .asString()
+                .contains("set a book again");
         assertThat(main.mistakes(place("south", 20))).isEmpty();
     }
 

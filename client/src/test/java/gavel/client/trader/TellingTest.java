@@ -102,6 +102,16 @@ class TellingTest {
     }
 
     @Test
+    void aVoidStepIsPastOnceItsReferenceIsPlacedUnderTheNewKey() {
+        main.send(place(step(30, "base"), step(20, "peak")));
+        auction.revokeKey();
+        other.keys.add(auction.key);
+        other.send(place(step(25, "base")));
+        assertThat(other.list()).containsExactly("hour 25 acknowledged", "hour 20 excluded");
+        assertThat(verdicts(other.send(PaperAuction.again()))).containsExactly(Verdict.LEFT_OUT);
+    }
+
+    @Test
     void aWithdrawalOfALotHasARowForEachBidAndCanBeRepeated() {
         main.send(place("north", 100, 90));
         assertThat(main.send(withdraw("north")))

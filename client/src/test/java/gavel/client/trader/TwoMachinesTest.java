@@ -421,6 +421,27 @@ class TwoMachinesTest {
     }
 
     @Test
+    void anUnconfirmedChangeOverridesAnotherMachinesOlderCopyAndNothingNewer() {
+        main.send(place(wish("north", 100, ""), wish("south", 100, ""), wish("east", 100, "")));
+        main.send(Way.UNSENT, replace("north", 50));
+        main.send(Way.UNSENT, withdraw("south"));
+        main.send(Way.UNSENT, replace("east", 190));
+        auction.postpone();
+        auction.machine().send(again());
+        auction.machine().send(replace("east", 70));
+        assertThat(verdicts(main.send(again()))).containsExactly(Verdict.DONE, Verdict.DONE);
+        assertThat(auction.standing()).containsExactly("east 70", "north 50");
+    }
+
+    @Test
+    void placingAgainStopsWhileTheFoldersBookMayYetEndWhatWaits() {
+        main.send(place("north", 100));
+        auction.postpone();
+        main.send(Way.HELD, PaperAuction.book());
+        assertThat(main.mistakes(again())).singleElement().asString().contains("set a book again");
+    }
+
+    @Test
     void noOtherCommandSendsAnUnconfirmedChange() {
         main.send(place(wish("north", 100, ""), wish("south", 100, "")));
         main.send(Way.UNSENT, withdraw("north"));
