@@ -154,7 +154,7 @@ def test_the_answers_are_as_the_openapi_file_says(market, desk, address):
         "send": form,
         "readFile": {"content": "lot,amount\na,1"},
     }
-    del api["paths"]["/api/answers/{ticket}"]
+    del api["paths"]["/api/answers/{ticket}"], api["paths"]["/api/answers/{ticket}/drop"]
     with httpx.Client(
         base_url=origin, headers={"authorization": f"Bearer {token}"}, trust_env=False, timeout=60
     ) as http:
