@@ -108,7 +108,7 @@ final class Weather implements SocketWatcher {
     private volatile boolean hasRetried;
     private volatile Thread trader = Thread.currentThread();
     private volatile Duration ahead = Duration.ZERO;
-    private Optional<Consumer<List<Held>>> holder = Optional.empty();
+    private volatile Optional<Consumer<List<Held>>> holder = Optional.empty();
 
     @Override
     public void opened(Channel channel, Optional<Peer> dialled) {
@@ -118,6 +118,7 @@ final class Weather implements SocketWatcher {
     }
 
     boolean lets(int validator, Incoming request) {
+        Optional<Consumer<List<Held>>> work = holder;
         String address = request.address();
         if (address.contains("&set=")) {
             setsAskedFor.add(address.replaceAll(".*&set=([0-9]+).*", "$1"));
@@ -172,7 +173,7 @@ final class Weather implements SocketWatcher {
                 || (faults.contains(Fault.NO_LOOKUPS) && address.contains("/receipts"));
         if (fails && !faults.contains(Fault.BRIEF) && isRetrying()) {
             // It gives up now, as it would in the end.
-            tellHolder(List.of());
+            interrupt(work);
         }
         if (fails) {
             fail(request);
@@ -284,6 +285,13 @@ final class Weather implements SocketWatcher {
 
     private synchronized void setHolder(Optional<Consumer<List<Held>>> next) {
         holder = next;
+    }
+
+    /** A request that is judged late must not interrupt the next work. */
+    private synchronized void interrupt(Optional<Consumer<List<Held>>> work) {
+        if (holder.equals(work)) {
+            tellHolder(List.of());
+        }
     }
 
     private synchronized void tellHolder(List<Held> held) {
