@@ -19,12 +19,12 @@ class AccountsTest extends Market {
         ok("bid place north 20");
         ok("exchange change-key keys %s --planned", key);
         ok("exchange list %s --name keys-2 --close +1h", file("lots", LOTS));
-        ok("bid place north 30 --further");
+        ok("bid place north 30 --line 2");
         ok("bid place north 30 --auction keys-2");
         ok("exchange suspend keys");
         ok("exchange readmit keys");
         ok("exchange list %s --name keys-3 --close +1h", file("lots", LOTS));
-        assertThat(run("bid place north 40 --further --auction keys-2").err()).contains("not admitted");
+        assertThat(run("bid place north 40 --line 2 --auction keys-2").err()).contains("not admitted");
         ok("bid place north 30 --auction keys-3");
         ok("exchange cancel keys --reason Done");
         ok("exchange cancel keys-2 --reason Done");
@@ -91,7 +91,7 @@ class AccountsTest extends Market {
         open("drain");
         ok("bid place south 20 --deposit 9000");
         ok("exchange pay-out %s --reference drain", file("drain", "account,amount\ndrain,9500\n"));
-        assertThat(refused("bid place south 30 --deposit 2000")).contains("the account has 1000.00 free");
+        assertThat(refused("bid place south 30 --deposit 2000 --line 2")).contains("the account has 1000.00 free");
         assertThat(json("account show").path("balance").path("held").asText()).isEqualTo("9000.00");
         Path bare = folder.resolve("drain-bare");
         ok("account create drain --dir %s --from-key %s", bare, folder.resolve("drain/key-1.json"));

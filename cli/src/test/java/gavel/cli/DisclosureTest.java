@@ -9,6 +9,7 @@ import gavel.client.Unchecked;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
+import gavel.client.trader.Outcome.Conclusion;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
@@ -75,11 +76,12 @@ class DisclosureTest extends Market {
 
         assertThat(auction().closeNs()).isEqualTo(next.closeNs());
         assertThat(json("account show").findPath("held").asText()).isEqualTo("0.00");
-        assertThat(ok("bid replace north 160")).contains("acknowledged");
+        assertThat(refused("bid replace north 160")).contains("gavel bid place");
+        assertThat(ok("bid place north 160")).contains("acknowledged");
     }
 
     @Test
-    void theTraderHearsOfAnEarlierCloseThatItsChangeMetOnTheWay() throws IOException {
+    void aChangeThatMeetsAnEarlierCloseIsRefusedAndItsRepeatDoesNotLandThere() throws IOException {
         open("overtaken");
         ok("bid place north 150");
         Path lots = file("lots", LOTS);
@@ -93,7 +95,8 @@ class DisclosureTest extends Market {
             }
         }));
 
-        assertThat(outcome.caveats().alerts()).anyMatch(alert -> alert.contains("now closes earlier"));
+        assertThat(outcome.conclusion()).isEqualTo(Conclusion.NEEDS_ATTENTION);
+        assertThat(refused("bid replace north 160")).contains("waits since the postponement");
         assertThat(json("account show").findPath("held").asText()).isEqualTo("0.00");
     }
 

@@ -60,7 +60,9 @@ class WithdrawLotsTest extends Market {
         assertThat(refused("exchange withdraw-lots back north"))
                 .contains("could be a repeat", auction().id().toString());
         assertThat(run("bid again").toString()).contains("the exchange withdrew its lot");
-        assertThat(ok("bid list").lines().filter(line -> line.contains("acknowledged") && line.contains(".00")))
+        Ran list = run("bid list");
+        assertThat(list.exit()).isEqualTo(Exit.FAILED.code());
+        assertThat(list.out().lines().filter(line -> line.contains("acknowledged") && line.contains(".00")))
                 .singleElement()
                 .asString()
                 .contains("south");

@@ -280,8 +280,9 @@ class FollowingHandoversTest {
     @Test
     void anOldAuctionIsStillReadFromItsOwnCluster() {
         admin.ok("auction list --cluster " + file);
-        assertThat(admin.ok("bid list --account @anna --auction daily --cluster " + file))
-                .contains("In daily", "Moving");
+        Administrator.Ran cancelled = admin.gavel("bid list --account @anna --auction daily --cluster " + file);
+        assertThat(cancelled.text()).contains("In daily", "Moving");
+        assertThat(cancelled.exit()).isOne();
     }
 
     @Test
