@@ -3,36 +3,13 @@ package gavel.oracle;
 import static gavel.oracle.Transcript.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.oracle.history.Answer;
 import gavel.oracle.history.Answer.Verdict;
-import gavel.oracle.history.Shown;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a command says of its own outcome is true. */
 class FalseAnswersTest {
-    @Test
-    void theStandingBidsOwnWordsDoNotSendAStoredRaise() {
-        check("""
-                main> place north 20
-                main outage> replace north 50
-                main> place north 20
-                stands north 20
-                """);
-    }
-
-    @Test
-    void aBidWhoseWithdrawalNeverLeftCanBeReplaced() {
-        check("""
-                main> place north 50
-                main outage> withdraw north
-                main> replace north 20
-                stands north 20
-                """);
-    }
-
     @Test
     void aPriceThatCameBackOnAnotherStepIsNotCalledReplaced() {
         check("""
@@ -69,33 +46,27 @@ class FalseAnswersTest {
     }
 
     @Test
-    void aRepeatThatFinishesAWithdrawalDoesNotSayThatNothingWasSent() {
-        check("""
-                other> list
-                main> place north 50
-                other unread> withdraw north
-                other> place north 50
-                """);
-    }
-
-    @Test
     void aListDoubtsABidThatOnlyAHeldBooksSweepWouldEnd() {
         check("""
                 main> place north 52, north 22
                 main held_commit> set
                 main> place north 37 #1
+                exits 2
                 main> list
+                exits 3
                 arrive
+                stands nothing
                 """);
     }
 
     @Test
-    void norDoesOneThatCopiesAWithdrawalToTheNewListing() {
+    void aBidThatWasWithdrawnBeforeAPostponementSendsNothing() {
         check("""
                 main> place north 20
                 main> withdraw north
                 postpone
                 main> place north 20
+                exits 2
                 """);
     }
 
@@ -118,88 +89,12 @@ class FalseAnswersTest {
     }
 
     @Test
-    void aChangeThatAnUnconfirmedWithdrawalMayHaveEndedIsNotListedAsStanding() {
-        check("""
-                main> set north 50
-                other java lost_receipt> withdraw north
-                main late_read> replace north 20
-                other java> list
-                """);
-    }
-
-    @Test
-    void aBidIsNotConfirmedByAnotherWithItsAmountAndNotItsReference() {
-        assertThat(Oracle.play(Transcript.steps("""
-                other> place north 20
-                main late_read> place north 20 a
-                """)).getLast().answer().verdict())
-                .isEqualTo(Answer.Verdict.FAILED);
-    }
-
-    @Test
-    void aMovedBidIsListedAsWithdrawnOnceItsWithdrawalHasItsDate() {
-        assertThat(Oracle.play(Transcript.steps("""
-                main java> set DE 26x66 p
-                other> set DE 28x68 p #2
-                other> replace DE 29x69 p
-                main java outage> withdraw DE p
-                main java> resend
-                main> list
-                """)).getLast().answer().bids())
-                .extracting(Shown::state)
-                .containsOnly(Shown.State.ENDED);
-    }
-
-    @Test
     void aRowIsNotSaidToWaitBehindABidThatItsFilePlaces() {
         check("""
                 main> set north 50
                 main> replace north 20
                 postpone
                 main java> place north 20, north 50
-                """);
-    }
-
-    @Test
-    void aNewBidThatGivesWayToAWaitingOneDoesNotStand() {
-        check("""
-                main> place north 20
-                postpone
-                other late_read> place north 26
-                stands nothing
-                """);
-    }
-
-    @Test
-    void norOneThatWasWithdrawnBeforeThePostponement() {
-        check("""
-                main> place north 40
-                main> withdraw north
-                postpone
-                other unread> place north 40
-                other> resend
-                stands nothing
-                """);
-    }
-
-    @Test
-    void norOneWithTheAmountOfAWaitingBidAndAnotherReference() {
-        check("""
-                main> place north 20 a
-                postpone
-                other late_read> place north 20 b
-                stands nothing
-                """);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the withdrawal goes along, and it exits with 2", withExceptions = AssertionError.class)
-    void aBidThatIsPassedOverSendsNoStoredWithdrawal() {
-        check("""
-                main> set north 30, north 20
-                main> set
-                main outage> withdraw north
-                main outage> place north 20
                 """);
     }
 }

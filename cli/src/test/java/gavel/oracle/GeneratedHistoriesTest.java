@@ -21,7 +21,7 @@ class GeneratedHistoriesTest {
                 "all",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
                 "books references damaged_keys",
-                "plain_bids two_machines outages",
+                "crowded curves references several two_machines postponements late_news stalls sleep slow_links",
                 "crowded lines several references slots books postponements",
             })
     void theTraderPaysWhatItMeant(String features) {

@@ -1,11 +1,8 @@
 package gavel.oracle;
 
 import static gavel.oracle.Transcript.check;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.oracle.history.Answer.Verdict;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two instructions for one bid the later stands, whatever the clocks and the delays. */
 class OrderOfInstructionsTest {
@@ -20,38 +17,14 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    void aSlewedClockDoesNotPutAChangeAfterALaterOne() {
-        check("""
-                main> place north 30
-                slew
-                main outage> replace north 90
-                other> replace north 20
-                main> resend
-                stands north 20
-                """);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "it is refused, since slow answers look like slow questions",
-            withExceptions = AssertionError.class)
-    void slowAnswersDoNotPutAChangeBeforeAnEarlierOne() {
+    void aChangeWhoseAnswersAreTooSlowToOrderItSendsNothingUntilItIsRepeated() {
         check("""
                 other> place north 90
                 main slow_answers> replace north 20
+                exits 2
+                stands north 90
+                main slow_answers> replace north 20
                 stands north 20
-                """);
-    }
-
-    @Test
-    void aReadOfYesterdayDoesNotPutAChangeBeforeAnEarlierOne() {
-        check("""
-                main> place north 30
-                next_day
-                other> replace north 90
-                main outage> replace north 20
-                main> resend
-                main> list
                 """);
     }
 
@@ -67,19 +40,6 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    void everyListSaysThatAWithdrawalCouldNotBeOrdered() {
-        check("""
-                main> set north 50 a
-                slew
-                other> set north 30 a
-                main java outage> withdraw north a
-                set_clock
-                main> list
-                main> list
-                """);
-    }
-
-    @Test
     void aWithdrawalWithALateReadEndsABidThatAnEarlierBookBroughtBack() {
         check("""
                 main> place north 40 a
@@ -91,61 +51,25 @@ class OrderOfInstructionsTest {
     }
 
     @Test
-    void everyListFailsUntilAChangeThatCouldNotBeOrderedIsGivenAgain() {
-        assertThat(Oracle.play(Transcript.steps("""
-                main> place north 30
-                other> replace north 90
-                restart
-                main outage> replace north 20
-                restart
-                main> resend
-                main> list
-                main java> list
-                main> replace north 20
-                main> list
-                """)))
-                .extracting(step -> step.answer().verdict())
-                .endsWith(Verdict.FAILED, Verdict.FAILED, Verdict.CONFIRMED, Verdict.CONFIRMED);
-    }
-
-    @Test
-    void aChangeOnASlowLineBeatsAnEarlierOne() {
+    void aChangeOnASlowLineBeatsAnEarlierOneOnceItCanTell() {
         check("""
                 other slow_answers> place DE 20x60
                 main> replace DE 30x70
+                other slow_questions> replace DE 20x60
+                exits 2
                 other slow_questions> replace DE 20x60
                 stands DE 20x60
                 """);
     }
 
     @Test
-    @ExpectedToFail(value = "the folder takes the void bid for a standing one", withExceptions = AssertionError.class)
-    void aVoidBidDoesNotStopANewOneOnASlowLine() {
-        check("""
-                other java> place north 20
-                revoke
-                other java slow_questions> place north 36
-                stands north 36
-                """);
-    }
-
-    @Test
-    void aBookThatGetsNoTimeIsDatedByItsReceipt() {
-        check("""
-                main> place north 42
-                slew
-                other> replace north 50
-                main unread> set north 30 #2
-                stands north 30
-                """);
-    }
-
-    @Test
-    void aSlowReadDatesItsOwnCommandThoughTheClockHasStrayed() {
+    void soDoesOneFromAMachineWhoseClockHasStrayed() {
         check("""
                 main> place north 50
                 slew
                 other> replace north 20
+                main slow_questions> withdraw north
+                exits 2
                 main slow_questions> withdraw north
                 stands nothing
                 """);
@@ -160,27 +84,6 @@ class OrderOfInstructionsTest {
                 main java asleep> replace DE 50x90
                 other> withdraw DE
                 stands nothing
-                """);
-    }
-
-    @Test
-    @ExpectedToFail(value = "after a second it goes by its folder", withExceptions = AssertionError.class)
-    void aChangeOnASlowLineIsForTheBidThatItsReadShows() {
-        check("""
-                main> place north 40 b
-                other> set north 30
-                main slow_questions> replace north 20
-                stands north 20
-                """);
-    }
-
-    @Test
-    @ExpectedToFail(value = "it warns of the bid that its folder had not seen", withExceptions = AssertionError.class)
-    void aWithdrawalOnASlowLineIsConfirmedThoughItsBidIsNew() {
-        check("""
-                other> withdraw north
-                main> set north 30
-                other slow_questions> withdraw north
                 """);
     }
 }

@@ -14,7 +14,7 @@ final class Play {
     static void main(String[] args) throws IOException {
         Oracle oracle = Oracle.named(args[0]);
         boolean passed = true;
-        for (String transcript : new String(System.in.readAllBytes(), StandardCharsets.UTF_8).split("\n\\s*\n", -1)) {
+        for (String transcript : Transcript.split(new String(System.in.readAllBytes(), StandardCharsets.UTF_8))) {
             transcript.lines().filter(line -> line.startsWith("//")).forEach(System.out::println);
             List<Step> history = Transcript.steps(transcript);
             Optional<Oracle.Finding> finding = oracle.examine(history);

@@ -40,8 +40,7 @@ final class Shrinker {
 
     private static boolean overlaps(Step step, Command waiting) {
         return switch (step) {
-            case Command next ->
-                next.machine() != waiting.machine() && !next.fault().overlapsNext();
+            case Command next -> next.machine() != waiting.machine() && next.fault() == Fault.NONE;
             case Step.Event event -> event.isOrder();
         };
     }

@@ -1,5 +1,6 @@
 package gavel.oracle.model;
 
+import gavel.oracle.history.Row;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
@@ -25,12 +26,15 @@ record Carrying(Reading reading) {
         // It "names void bids without placing them, and exits with 1".
         Course rest = Send.NOTHING
                 .resending(unconfirmedCopies)
-                .warning(reading.hoped().voided().isEmpty() ? Warning.NEVER : Warning.ALWAYS);
-        return Course.together(Stream.concat(
+                .warning(reading.hoped().voidBids(terms::isCancelled));
+        Stream<Course> courses = Course.together(Stream.concat(
                 Stream.concat(reading.hoped().lines().stream(), withdrawn)
                         .distinct()
                         .map(this::courses),
                 Stream.of(Stream.of(rest))));
+        return Row.LOTS.stream().anyMatch(reading::awaitsBook)
+                ? Stream.concat(courses, Stream.of(Stop.MISFIT))
+                : courses;
     }
 
     private Stream<Course> courses(Place place) {
@@ -43,19 +47,20 @@ record Carrying(Reading reading) {
         List<Instruction> since = reading.hoped().history(place).stream()
                 .filter(it -> !reading.terms().isCancelled(it))
                 .toList();
+        // An older copy does not count as given.
         if (since.stream().anyMatch(it -> !it.isCopy() || !word.isLaterThan(it))) {
             return Stream.of(Send.NOTHING);
         }
         Instruction copy = word.copied(reading.given().step(), reading.terms(), place);
         if (copy.bids().values().stream()
                 .anyMatch(bid -> bid.ask().price() > reading.terms().highestPrice())) {
-            return since.isEmpty() ? Stream.of(Stop.MISFIT) : Stream.of(Stop.MISFIT, Send.NOTHING);
+            return Stream.of(Stop.MISFIT);
         }
         boolean isBid = !copy.bids().isEmpty();
         Course copied = isBid ? Send.of(copy) : new Send(List.of(copy), List.of(), Map.of(), Warning.NEVER);
-        // The manual does not say whether an older copy was "given", or whether a book or a lot's withdrawal is one for
+        // The manual does not say whether a book or a lot's withdrawal is one for
         // each line.
-        boolean isSure = since.isEmpty() && (isBid || word.place().equals(place));
+        boolean isSure = isBid || word.place().equals(place);
         return isSure ? Stream.of(copied) : Stream.of(copied, Send.NOTHING);
     }
 }

@@ -7,12 +7,19 @@ import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The manual's "Changing a bid", for one row. */
-record Changing(Reading reading, Row row) {
+/**
+ * The manual's "Changing a bid", for one row.
+ *
+ * @param beneath whether a reference finds a bid that the folder's unconfirmed one is to replace. The manual does not say if that
+ *     is an unconfirmed withdrawal
+ */
+record Changing(Reading reading, Row row, boolean beneath) {
     static Stream<Course> courses(Reading reading) {
-        return Course.together(reading.given().rows().stream().map(row -> new Changing(reading, row).courses()));
+        return Course.together(reading.given().rows().stream()
+                .map(row -> Stream.of(false, true).flatMap(beneath -> new Changing(reading, row, beneath).courses())));
     }
 
     private Stream<Course> courses() {
@@ -21,12 +28,12 @@ record Changing(Reading reading, Row row) {
         } else if (row.ask().isPresent()) {
             return withdrawDescribed();
         }
-        return row.reference().isEmpty() ? Stream.of(withdraw(named())) : withdrawByReference();
+        return row.reference().isEmpty() ? Stream.of(withdraw(Place.namedBy(row))) : withdrawByReference();
     }
 
     /** It "stops unless the name fits exactly one standing bid", which "keeps its line and its reference, and its deposit". */
     private Course replace() {
-        Map<Place, Bid> found = fitting(reading.mayStand());
+        Map<Place, Bid> found = find(View::standing);
         if (found.size() != 1) {
             return Stop.MISFIT;
         }
@@ -36,13 +43,14 @@ record Changing(Reading reading, Row row) {
                 line, new Bid(row.ask(), old.reference(), row.deposit() > 0 ? row.deposit() : old.deposit()));
     }
 
-    /** "It exits with 1 if you have never had a bid there." The manual does not say whether void bids or unseen books' rows count. */
+    /** "It exits with 1 if you have never had a bid there." The manual does not say whether void bids or an unconfirmed book's rows count. */
     private Send withdraw(Place place) {
         boolean had = reading.hoped().lines().stream()
                 .filter(place::covers)
                 .anyMatch(line -> reading.hoped().history(line).stream()
                         .anyMatch(it ->
-                                it.bids().containsKey(line) && !reading.terms().voids(it, line.lot())));
+                                it.bids().containsKey(line) && !reading.terms().voids(it, line.lot())
+                                && (!it.isBook() || reading.world().hasArrived(it))));
         boolean mayHaveHad = reading.hoped().lines().stream().anyMatch(place::covers)
                 || reading.world()
                         .such((it, _) -> it.isBook())
@@ -52,7 +60,7 @@ record Changing(Reading reading, Row row) {
 
     /** It "ends the line on which it finds that bid", and "can be repeated until the line has another bid". */
     private Stream<Course> withdrawByReference() {
-        Map<Place, Bid> found = fitting(reading.mayWin());
+        Map<Place, Bid> found = find(View::standingOrWaiting);
         if (found.size() > 1) {
             return Stream.of(Stop.MISFIT);
         } else if (found.size() == 1) {
@@ -63,29 +71,39 @@ record Changing(Reading reading, Row row) {
         if (reading.given().command().namesLotOf(row) && Place.isNamed(row) && row.line() == 0) {
             return Stream.concat(repeats, Stream.of(withdraw(Place.named(row))));
         }
-        return withdrawn.size() == 1 ? repeats : Stream.concat(repeats, Stream.of(Stop.MISFIT));
+        return withdrawn.size() == 1 && !isVoid(withdrawn) ? repeats : Stream.concat(repeats, Stream.of(Stop.MISFIT));
     }
 
     /** It "stops unless the row names one bid and is true of it, or was when it was withdrawn". */
     private Stream<Course> withdrawDescribed() {
-        Map<Place, Bid> found = fitting(reading.mayWin());
+        Map<Place, Bid> found = find(View::standingOrWaiting);
         Map<Place, Bid> named = found.isEmpty() ? fitting(reading.hoped().withdrawn()) : found;
         Stream<Course> ends = named.keySet().stream()
                 .filter(line -> found.size() <= 1 && named.get(line).ask().equals(row.ask()))
                 .map(reading::ends);
-        boolean isClear = named.size() == 1
+        boolean isClear = named.size() == 1 && (!found.isEmpty() || !isVoid(named))
                 && named.values().stream().allMatch(bid -> bid.ask().equals(row.ask()));
         return isClear ? ends : Stream.concat(ends, Stream.of(Stop.MISFIT));
     }
 
-    private Place named() {
-        return row.line() > 0 ? Place.numbered(row.lot(), row.line()) : Place.lot(row.lot());
+    /** The manual does not say whether a withdrawal can be repeated once the exchange has withdrawn its lot. */
+    private boolean isVoid(Map<Place, Bid> withdrawn) {
+        return withdrawn.keySet().stream()
+                .anyMatch(line -> reading.hoped().history(line).stream()
+                        .filter(it -> it.bids().containsKey(line))
+                        .allMatch(it -> reading.terms().voids(it, line.lot())));
+    }
+
+    private Map<Place, Bid> find(Function<View, Map<Place, Bid>> kind) {
+        Map<Place, Bid> found = fitting(beneath ? kind.apply(reading.firm()) : Map.of());
+        found.putAll(fitting(reading.mayWin(kind)));
+        return found;
     }
 
     private Map<Place, Bid> fitting(Map<Place, Bid> bids) {
         Map<Place, Bid> fitting = new HashMap<>(bids);
         fitting.entrySet()
-                .removeIf(bid -> !named().covers(bid.getKey())
+                .removeIf(bid -> !Place.namedBy(row).covers(bid.getKey())
                         || !(row.reference().isEmpty() || bid.getValue().hasReferenceOf(row)));
         return fitting;
     }

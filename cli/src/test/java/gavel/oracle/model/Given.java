@@ -5,9 +5,12 @@ import gavel.oracle.history.Fault;
 import gavel.oracle.history.Played;
 import gavel.oracle.history.Row;
 import gavel.oracle.history.Step;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A command that was played, as the step with this number. */
 record Given(int step, Step.Command command, Played played) {
@@ -57,13 +60,22 @@ record Given(int step, Step.Command command, Played played) {
 
     /**
      * Whether an instruction was given after this began, or so near its start that their order cannot be told. "That can be as
-     * long before as the validators take to answer, or for as long as the machine slept."
+     * long before as the validators take to answer, or as the machine slept, plus a second and a ninth of the time that the command
+     * has waited."
      */
     boolean isNear(Instruction instruction) {
-        long delayNs = fault().overlapsNext()
-                ? played.endedNs() - played.startedNs()
-                : fault().delay().toNanos();
-        return delayNs > 0 && instruction.date().latestNs() >= played.startedNs() - delayNs;
+        long waitedNs = played.endedNs() - played.startedNs();
+        long delayNs = fault().overlapsNext() ? waitedNs : fault().delay().toNanos();
+        long marginNs = Duration.ofSeconds(1).toNanos() + waitedNs / 9;
+        return delayNs > 0 && instruction.date().latestNs() >= played.startedNs() - delayNs - marginNs;
+    }
+
+    /** The instruction that its rows make as a book. */
+    Instruction book(Terms terms) {
+        List<Place> lines = Place.of(rows());
+        Map<Place, Bid> bids = new HashMap<>();
+        IntStream.range(0, lines.size()).forEach(i -> bids.put(lines.get(i), Bid.of(rows().get(i))));
+        return seals(terms, Place.BOOK, bids);
     }
 
     Instruction seals(Terms terms, Place place, Map<Place, Bid> bids) {
@@ -73,7 +85,6 @@ record Given(int step, Step.Command command, Played played) {
                 terms.listing(),
                 terms.bars(),
                 place,
-                bids,
-                false);
+                bids, Instruction.Kind.GIVEN);
     }
 }

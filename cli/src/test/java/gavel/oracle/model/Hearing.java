@@ -81,19 +81,28 @@ final class Hearing {
             case CONFIRMED -> {
                 require(arrived && stands, Rule.HEARS_THE_TRUTH, "it is confirmed, and does not stand");
                 require(send.warning() != Warning.ALWAYS, Rule.HEARS_THE_TRUTH, "it must exit with 1");
+                require(
+                        !given.fault().showsBids()
+                                || given.isSealer()
+                                || end.foreignRows().noneMatch(row -> isOnItsLots(row.getKey())),
+                        Rule.HEARS_THE_TRUTH,
+                        "it does not warn of a book that may yet count");
                 require(tellsOfNewRanks(start), Rule.HEARS_THE_TRUTH, "it does not say that a step ranks anew");
                 ofShown();
             }
             case FAILED -> {
                 require(
-                        overtaken || (arrived && !stands) || send.warning() != Warning.NEVER,
+                        overtaken || (arrived && !stands) || send.warning() != Warning.NEVER || isJoined(start) || meetsABook(),
                         Rule.CLEAR_INSTRUCTION_SUCCEEDS,
                         "nothing was refused, overridden or left out");
                 require(
                         send.sealed().stream().allMatch(it -> end.world().hasArrived(it) || !isLive(it)),
                         Rule.HEARS_THE_TRUTH,
                         "it is unconfirmed, and does not say so");
-                ofShown();
+                // It may have read before the order that has refused it.
+                if (new Hearing(new Reading(given, end.world(), start.terms())).showsFalsely()) {
+                    ofShown();
+                }
             }
             case UNCONFIRMED -> require(!given.fault().isFair(), Rule.CLEAR_INSTRUCTION_SUCCEEDS, "a quorum answered");
             default -> require(false, Rule.CLEAR_INSTRUCTION_SUCCEEDS, "nothing stops it");
@@ -124,6 +133,27 @@ final class Hearing {
                 || answer.words().contains("rank");
     }
 
+    /** Whether another machine has placed a bid beside the command's since the read. */
+    private boolean isJoined(Reading start) {
+        return given.verb() != Step.Verb.WITHDRAW
+                && end.firm().standing().keySet().stream()
+                        .filter(line -> given.rows().isEmpty() || isOnItsLots(line))
+                        .map(line -> end.firm().last(line).orElseThrow())
+                        .anyMatch(it -> it.date().by() != given.machine() && !start.world().hasArrived(it));
+    }
+
+    /** Whether a book that seems as if it may yet count would change a bid on one of the command's lots. */
+    private boolean meetsABook() {
+        return end.uncommittedBooks()
+                .flatMap(book -> Stream.concat(
+                        book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
+                .anyMatch(line -> given.rows().isEmpty() || isOnItsLots(line));
+    }
+
+    private boolean isOnItsLots(Place line) {
+        return !given.command().on(line.lot()).isEmpty();
+    }
+
     private void ofResend(Send send) {
         require(
                 !given.fault().isFair() || send.resent().stream().noneMatch(this::isLive),
@@ -141,19 +171,21 @@ final class Hearing {
         boolean mayDoubt = end.world()
                 .such((it, at) -> !at.arrived() && (it.isBook() || at.folders().contains(given.machine())))
                 .anyMatch(it -> it.isBook() || !end.terms().isCancelled(it) || isLastWord(it));
+        // A program may still be waiting for the receipt of one that has arrived.
+        mayDoubt |= given.command().via().staysUp() && end.isAnyProgramSending();
         require(mayDoubt || !doubts, Rule.CLEAR_INSTRUCTION_SUCCEEDS, "nothing is unconfirmed");
         require(
                 doubts || end.pending().noneMatch(this::isLive),
                 Rule.NO_INSTRUCTION_VANISHES,
                 "it does not say that an instruction is unconfirmed");
         if (!doubts && answer.exit().isPresent()) {
-            List<Boolean> idle = Stream.of(end.firm(), end.hoped())
-                    .map(view -> !view.waiting().isEmpty() || !view.voided().isEmpty())
-                    .toList();
+            boolean fails = answer.verdict() == Verdict.FAILED;
             require(
-                    idle.contains(answer.verdict() == Verdict.FAILED),
+                    (fails && meetsABook()) || Stream.concat(end.withOrWithoutReceipts().map(Reading::firm), Stream.of(end.hoped()))
+.map(view -> view.waiting().isEmpty() ? view.voidBids(_ -> true) : Warning.ALWAYS)
+                            .anyMatch(warning -> warning != (fails ? Warning.NEVER : Warning.ALWAYS)),
                     Rule.HEARS_THE_TRUTH,
-                    idle.getFirst() ? "a bid does not compete" : "every bid competes");
+                    fails ? "every bid competes" : "a bid does not compete");
         }
         ofShown();
         List<String> shown = shown(Shown.State.STANDS, Shown.State.UNCONFIRMED, Shown.State.WAITING);
@@ -163,7 +195,7 @@ final class Hearing {
                     Rule.HEARS_THE_TRUTH,
                     "it does not show " + words(line, bid.ask(), bid));
         });
-        if (end.terms().stage() != Terms.Stage.CLOSED && given.command().via().hasNotes()) {
+        if (end.terms().stage() == Terms.Stage.OPEN && given.command().via().hasNotes()) {
             end.hoped().waiting().forEach((line, bid) -> {
                 require(
                         shown.contains(readBack(line, bid))
@@ -196,6 +228,11 @@ final class Hearing {
         shown(Shown.State.WAITING)
                 .forEach(
                         bid -> require(waiting.contains(bid), Rule.HEARS_THE_TRUTH, "it shows " + bid + " as waiting"));
+    }
+
+    private boolean showsFalsely() {
+        ofShown();
+        return !breaches.isEmpty();
     }
 
     private String readBack(Place line, Bid bid) {

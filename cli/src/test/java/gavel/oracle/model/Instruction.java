@@ -11,7 +11,14 @@ import java.util.Set;
  * @param listing counted from 0
  * @param bars how many revocations and suspensions came before it
  */
-record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, boolean isCopy) {
+record Instruction(int step, Date date, int listing, int bars, Place place, Map<Place, Bid> bids, Kind kind) {
+    enum Kind {
+        GIVEN,
+        COPY,
+        /** A book that sent no commit. It never counts, but nobody else can tell that from its rows. */
+        STOPPED
+    }
+
     /**
      * @param order the number of its step, or a little less than that of one which it cannot be told from
      * @param latestNs when its command ended
@@ -22,16 +29,24 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
      * Where an instruction is.
      *
      * @param folders those that have stored it
-     * @param senders how many programs may be sending it
+     * @param senders how many programs may be sending it, for want of its receipt
      */
     record Whereabouts(boolean arrived, Set<Machine> folders, int senders) {
         Whereabouts arrive() {
-            return new Whereabouts(true, folders, 0);
+            return new Whereabouts(true, folders, senders);
         }
 
         Whereabouts withSenders(int more) {
-            return arrived ? this : new Whereabouts(false, folders, senders + more);
+            return new Whereabouts(arrived, folders, senders + more);
         }
+    }
+
+    boolean isCopy() {
+        return kind == Kind.COPY;
+    }
+
+    Instruction stopped() {
+        return new Instruction(step, date, listing, bars, place, bids, Kind.STOPPED);
     }
 
     boolean isBook() {
@@ -43,12 +58,12 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     Instruction dated(double order) {
-        return new Instruction(step, new Date(order, date.latestNs, date.by), listing, bars, place, bids, isCopy);
+        return new Instruction(step, new Date(order, date.latestNs, date.by), listing, bars, place, bids, kind);
     }
 
     /** What {@code bid again} makes of it, for all of its place or for one line. */
     Instruction copied(int by, Terms terms, Place part) {
         Map<Place, Bid> kept = bids.containsKey(part) ? Map.of(part, bids.get(part)) : Map.of();
-        return new Instruction(by, date, terms.listing(), terms.bars(), part, kept, true);
+        return new Instruction(by, date, terms.listing(), terms.bars(), part, kept, Kind.COPY);
     }
 }

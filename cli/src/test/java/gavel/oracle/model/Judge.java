@@ -1,5 +1,6 @@
 package gavel.oracle.model;
 
+import gavel.oracle.history.Answer.Verdict;
 import gavel.oracle.history.Fault;
 import gavel.oracle.history.Played;
 import gavel.oracle.history.Shown;
@@ -143,37 +144,40 @@ public final class Judge {
         boolean mayEndFirst =
                 fault.sleeps() || given.played().endedNs() <= history.get(first).startedNs();
         boolean mayReadFirst = fault.sleeps() || fault == Fault.STALLED_ENTRIES;
-        Stream<Branch> before = whole(first, branch, terms).filter(_ -> mayEndFirst);
-        Stream<Underway> around = begin(given, branch, terms)
+        Stream<Branch> before =
+                whole(first, branch, terms).filter(_ -> mayEndFirst).flatMap(next -> whole(first + 1, next, terms));
+        Stream<Branch> around = begin(given, branch, terms)
                 .filter(_ -> mayReadFirst)
-                .flatMap(it -> whole(first + 1, it.branch, terms).map(next -> new Underway(it.start, it.course, next)));
-        Stream<Underway> behind = whole(first + 1, branch, terms).flatMap(next -> beginLate(given, next, after));
-        return Stream.concat(
-                before.flatMap(next -> whole(first + 1, next, terms)),
-                Stream.concat(around, behind).flatMap(underway -> end(underway, after)));
+                .flatMap(it -> whole(first + 1, it.branch, terms).map(next -> new Underway(it.start, it.course, next)))
+                .flatMap(underway -> end(underway, after));
+        Stream<Branch> behind = whole(first + 1, branch, terms).flatMap(next -> late(given, next, after));
+        return Stream.of(before, around, behind).flatMap(branches -> branches);
     }
 
-    /** A command that the exchange's order overtakes may be refused, since it may have chosen its listing and key before. */
-    private Stream<Underway> beginLate(Given given, Branch branch, Terms after) {
-        boolean isOvertaken =
-                given.verb().instructs() && (after.listing() > terms.listing() || after.bars() > terms.bars());
-        boolean keepsItsListing =
-                after.listing() > terms.listing() && given.command().via().staysUp();
-        Stream<Underway> refused =
-                Stream.of(new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch));
-        return Stream.concat(
-                refused.filter(_ -> isOvertaken),
-                begin(given, branch, after)
-                        .filter(it -> !keepsItsListing || it.sending().isEmpty()));
+    /** A command that an order overtakes may have chosen its listing or its key before. A program that stays up has its listing. */
+    private Stream<Branch> late(Given given, Branch branch, Terms after) {
+        boolean isRelisted = after.listing() > terms.listing();
+        Stream<Terms> heard = Stream.concat(
+                Stream.of(terms.after(Step.Event.CANCEL)).filter(_ -> isRelisted),
+                Stream.of(after).filter(_ -> !(isRelisted && given.command().via().staysUp())));
+        Stream<Underway> refused = Stream.of(new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch))
+                .filter(_ -> given.verb().instructs() && after.bars() > terms.bars());
+        return Stream.concat(heard.flatMap(at -> begin(given, branch, at)), refused)
+                .flatMap(underway -> end(underway, underway.start.terms()));
     }
 
     private static Stream<Underway> begin(Given given, Branch branch, Terms at) {
         return branch.world.arrivals(at, false).flatMap(world -> {
             Reading reading = new Reading(given, world, at);
             return new Manual(reading).courses().map(course -> {
-                World next = course instanceof Send send
-                        ? world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1))
-                        : world;
+                boolean leavesRows = given.verb() == Step.Verb.SET && given.fault().tellsTheTime();
+                World next = switch (course) {
+                    case Send send ->
+                        world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1));
+                    case Stop stop when stop == Stop.NO_QUORUM && leavesRows ->
+                        world.storing(List.of(given.book(at).stopped()), Set.of());
+                    case Stop _ -> world;
+                };
                 return new Underway(reading, course, branch.in(next));
             });
         });
@@ -182,7 +186,9 @@ public final class Judge {
     /** A program that stays up may go on sending. Otherwise "no other command sends it". */
     private static Stream<Branch> end(Underway underway, Terms at) {
         Given given = underway.start.given();
-        int leaving = given.command().via().staysUp() ? 0 : 1;
+        Verdict verdict = given.answer().verdict();
+        boolean isDone = verdict == Verdict.CONFIRMED || verdict == Verdict.FAILED;
+        int leaving = given.command().via().staysUp() && !isDone ? 0 : 1;
         return underway.branch
                 .world
                 .arrivals(at, false)

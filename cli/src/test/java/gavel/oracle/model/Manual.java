@@ -6,11 +6,9 @@ import gavel.oracle.history.Step;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import gavel.oracle.model.Course.Warning;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** docs/trader.md as a model: every {@link Course} that it leaves a command. It knows nothing of entries, marks or clocks. */
@@ -23,8 +21,11 @@ record Manual(Reading reading) {
         // "Gavel seals, stores and sends nothing until a quorum has told it the time and shown what the command needs
         // to read."
         boolean canBegin = given().isSealer() || (fault.tellsTheTime() && (given().isDirect() || fault.showsBids()));
-        // The manual does not say how long a command waits. A book that has sent no commit is as good as unsent.
-        boolean mayGiveUp = fault == Fault.BRIEF_OUTAGE || (given().verb() == Step.Verb.SET && !fault.isFair());
+        // A program's earlier entry can end a late read, or begin the outage of a lost receipt.
+        canBegin |= fault == Fault.LATE_READ && reading.isAnyProgramSending();
+        boolean mayGiveUp = (fault == Fault.LOST_RECEIPT || fault == Fault.LATE_READ) && reading.isAnyProgramSending();
+        // A book that has sent no commit is as good as unsent. A withdrawn lot may show only in a read.
+        mayGiveUp |= (given().verb() == Step.Verb.SET && !fault.isFair()) || (hasMistake() && !fault.showsBids());
         return Stream.of(
                         onlyIf(hasMistake(), Stop.MISFIT),
                         onlyIf(!canBegin || mayGiveUp, Stop.NO_QUORUM),
@@ -75,8 +76,17 @@ record Manual(Reading reading) {
         return !given().isSealer()
                 && (rows.stream().anyMatch(row -> row.slotOf().isPresent() || terms().lacks(row.lot()))
                         || Set.copyOf(references).size() < references.size()
-                        || (!given().verb().changes()
-                                && Set.copyOf(Place.of(rows)).size() < rows.size()));
+                        || sharesALine());
+    }
+
+    private boolean sharesALine() {
+        List<Place> places = given().verb().changes()
+                ? given().rows().stream()
+                        .filter(row -> row.reference().isEmpty())
+                        .map(Place::namedBy)
+                        .toList()
+                : Place.of(given().rows());
+        return places.stream().anyMatch(place -> places.stream().filter(place::meets).count() > 1);
     }
 
     private Stream<Course> instruct() {
@@ -84,8 +94,12 @@ record Manual(Reading reading) {
             return Stream.of(seal(given().rows().getFirst()));
         }
         Stream<Course> courses = switch (given().verb()) {
-            case PLACE, ADD -> Placing.courses(reading);
-            case REPLACE, WITHDRAW -> Changing.courses(reading);
+            case PLACE, ADD -> reading.withOrWithoutReceipts().flatMap(Placing::courses);
+            case REPLACE, WITHDRAW ->
+                // The manual does not say whether a change finds the rows of an unconfirmed book.
+                reading.withOrWithoutReceipts()
+                        .flatMap(it -> Stream.of(it, it.withoutPendingBooks()))
+                        .flatMap(Changing::courses);
             case SET -> Stream.of(book());
             default -> new Carrying(reading).courses();
         };
@@ -132,19 +146,17 @@ record Manual(Reading reading) {
     }
 
     private Course book() {
-        List<Row> rows = given().rows();
-        List<Place> lines = Place.of(rows);
-        Map<Place, Bid> bids = new HashMap<>();
-        IntStream.range(0, rows.size()).forEach(i -> bids.put(lines.get(i), Bid.of(rows.get(i))));
-        return bids.values().stream().anyMatch(reading::stops)
-                ? Stop.MISFIT
-                : Send.of(given().seals(terms(), Place.BOOK, bids));
+        Instruction book = given().book(terms());
+        return book.bids().entrySet().stream().anyMatch(row -> reading.stops(row.getKey(), row.getValue())) ? Stop.MISFIT : Send.of(book);
     }
 
     /** The desk "resends it unchanged". Nothing resends a book. */
     private Send resend() {
-        return Send.NOTHING.resending(
-                reading.pending().filter(it -> !it.isBook()).toList());
+        // One that has arrived may lack its receipt, which a fault can keep away.
+        return Send.NOTHING.resending(reading.world()
+                .such((_, at) -> at.folders().contains(given().machine()) && !(at.arrived() && given().fault().isFair()))
+                .filter(it -> terms().takes(it) && !it.isBook())
+                .toList());
     }
 
     /** A program's own entry meets no check, but new listings take none without a date. */

@@ -24,6 +24,11 @@ record Place(String lot, String line) {
         return new Place(row.lot(), row.reference());
     }
 
+    /** The lot or the line that a change names. */
+    static Place namedBy(Row row) {
+        return row.line() > 0 ? numbered(row.lot(), row.line()) : lot(row.lot());
+    }
+
     /** The manual's three rules of a bid's name. */
     static List<Place> of(List<Row> rows) {
         List<Place> lines = new ArrayList<>();

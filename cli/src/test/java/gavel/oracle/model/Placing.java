@@ -23,11 +23,8 @@ record Placing(Reading reading, Row row, Place line) {
     }
 
     private Stream<Course> courses() {
-        // "While a book from your folder may yet count, set a book again before you place single bids on its lots."
-        boolean awaitsBook = reading.pending()
-                .anyMatch(it -> it.isBook() && it.bids().keySet().stream().anyMatch(Place.lot(row.lot())::covers));
         Stream<Course> courses = standsAlready() ? repeat() : place();
-        return awaitsBook ? Stream.concat(courses, Stream.of(Stop.MISFIT)) : courses;
+        return reading.awaitsBook(row.lot()) ? Stream.concat(courses, Stream.of(Stop.MISFIT)) : courses;
     }
 
     private boolean standsAlready() {
@@ -39,47 +36,50 @@ record Placing(Reading reading, Row row, Place line) {
     private Stream<Course> repeat() {
         Instruction last = reading.hoped().last(line).orElseThrow();
         Send found = Send.finding(line, Map.of(line, last.bids().get(line)));
-        if (reading.world().hasArrived(last)) {
-            return Stream.of(found);
-        }
         // Nothing resends a book.
-        return Stream.of(last.isBook() ? reading.sets(line, Bid.of(row)) : found.resending(List.of(last)));
+        boolean isInAPendingBook = last.isBook() && !reading.world().hasArrived(last);
+        return Stream.of(isInAPendingBook ? reading.sets(line, Bid.of(row)) : found.resending(List.of(last)));
     }
 
     private Stream<Course> place() {
-        boolean further = reading.given().verb() == Step.Verb.ADD;
-        boolean stops = (further && row.line() == 0 && !Place.isNamed(row))
+        boolean stops = (isFurther() && row.line() == 0 && !Place.isNamed(row))
                 || isStale(true)
                 || (row.line() == 0 && reading.hoped().standing().containsKey(line))
-                || others().anyMatch(other -> other.getValue().hasReferenceOf(row) && !isSet(other.getKey()))
-                || (!further && opensItsLine() && others().anyMatch(this::needsFurther));
+                || isStoppedBy(Stream.concat(
+                        reading.mayWin(View::standingOrWaiting).entrySet().stream(), reading.foreignRows()));
         if (stops) {
             return Stream.of(Stop.MISFIT);
         }
         Course placed = reading.sets(line, Bid.of(row));
-        return isStale(false) ? Stream.of(placed, Stop.MISFIT) : Stream.of(placed);
+        boolean mayStop = isStale(false)
+                || isStoppedBy(reading.uncommittedBooks().flatMap(book -> book.bids().entrySet().stream()));
+        return mayStop ? Stream.of(placed, Stop.MISFIT) : Stream.of(placed);
     }
 
     /**
      * "The row's line once had a bid with its amount and quantity, and you have since replaced or withdrawn that." "Among void bids
-     * a row with no line is stale if any of its lot's lines had it and lost it."
+     * a row with no line is stale if any of its lot's lines had it and lost it, and none still has it."
      *
      * @param surely leaves out what the manual does not decide: words that were void before they were replaced
      */
     private boolean isStale(boolean surely) {
         Predicate<Instruction> isVoid = it -> reading.terms().voids(it, row.lot());
-        return hasLost(line, it -> !surely || !isVoid.test(it))
-                || reading.hoped().lines().stream()
-                        .filter(other -> row.line() == 0 ? other.lot().equals(row.lot()) : other.equals(line))
-                        .anyMatch(other -> hasLost(other, isVoid));
+        List<List<Boolean>> amongVoid = reading.hoped().lines().stream()
+                .filter(other -> row.line() == 0 ? other.lot().equals(row.lot()) : other.equals(line))
+                .map(other -> hadIt(other, isVoid))
+                .filter(had -> had.contains(true))
+                .toList();
+        List<Boolean> own = hadIt(line, it -> !surely || !isVoid.test(it));
+        return (own.contains(true) && !own.getLast())
+                || (!amongVoid.isEmpty() && amongVoid.stream().noneMatch(List::getLast));
     }
 
-    private boolean hasLost(Place where, Predicate<Instruction> among) {
-        List<Boolean> hadIt = reading.hoped().history(where).stream()
+    /** For each instruction on a line, whether it gave it the row's words. */
+    private List<Boolean> hadIt(Place where, Predicate<Instruction> among) {
+        return reading.hoped().history(where).stream()
                 .filter(among)
                 .map(it -> it.bids().containsKey(where) && it.bids().get(where).hasWordsOf(row))
                 .toList();
-        return hadIt.contains(true) && !hadIt.getLast();
     }
 
     /** "The bid that waits on the row's own line does not stop it." */
@@ -87,11 +87,15 @@ record Placing(Reading reading, Row row, Place line) {
         return !reading.hoped().standingOrWaiting().containsKey(line);
     }
 
-    /** The bids on the lot's other lines. One "whose withdrawal is unconfirmed may yet win, so it still counts". */
-    private Stream<Map.Entry<Place, Bid>> others() {
-        return reading.mayWin().entrySet().stream()
-                .filter(other -> other.getKey().lot().equals(row.lot())
-                        && !other.getKey().equals(line));
+    private boolean isFurther() {
+        return reading.given().verb() == Step.Verb.ADD;
+    }
+
+    /** "The row's reference stands on another line, which no row sets", or "the row opens a line, beside a bid". */
+    private boolean isStoppedBy(Stream<Map.Entry<Place, Bid>> bids) {
+        return bids.filter(other -> other.getKey().lot().equals(row.lot()) && !other.getKey().equals(line))
+                .anyMatch(other -> (other.getValue().hasReferenceOf(row) && !isSet(other.getKey()))
+                        || (!isFurther() && opensItsLine() && needsFurther(other)));
     }
 
     private boolean isSet(Place other) {

@@ -3,6 +3,7 @@ package gavel.oracle.model;
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -18,18 +19,61 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
         return world.pending(given.machine()).filter(terms::takes);
     }
 
-    /** The standing and waiting bids, with those whose withdrawal is unconfirmed. */
-    Map<Place, Bid> mayWin() {
-        return overlaid(View::standingOrWaiting);
+    /** Whether a program on this machine may still be sending an earlier instruction. */
+    boolean isAnyProgramSending() {
+        return world.such((_, at) -> at.senders() > 0 && at.folders().contains(given.machine()))
+                .findAny()
+                .isPresent();
     }
 
-    /** The same without the waiting ones. */
-    Map<Place, Bid> mayStand() {
-        return overlaid(View::standing);
+    /** This, and the same where an instruction that has arrived is still unconfirmed, since its receipt is on its way. */
+    Stream<Reading> withOrWithoutReceipts() {
+        List<Instruction> receipted = world.such(
+                        (_, at) -> at.arrived() && !(at.senders() > 0 && at.folders().contains(given.machine())))
+                .toList();
+        return isAnyProgramSending()
+                ? Stream.of(this, new Reading(given, world, terms, new View(terms, receipted), hoped))
+                : Stream.of(this);
     }
 
-    private Map<Place, Bid> overlaid(Function<View, Map<Place, Bid>> kind) {
+    /** The same, if the rows of the folder's unconfirmed books are no bids yet. */
+    Reading withoutPendingBooks() {
+        View singles = world.without(it -> it.isBook() && !world.hasArrived(it)).hoped(terms, given.machine());
+        return new Reading(given, world, terms, firm, singles);
+    }
+
+    /** "While a book from your folder may yet count", a command may stop on the lots that it would change. */
+    boolean awaitsBook(String lot) {
+        return pending()
+                .filter(Instruction::isBook)
+                .flatMap(book -> Stream.concat(
+                        book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
+                .anyMatch(Place.lot(lot)::covers);
+    }
+
+    /** The books that a read may show without their commits. */
+    Stream<Instruction> uncommittedBooks() {
+        return world.such((it, at) -> it.isBook() && !at.arrived() && !terms.isCancelled(it) && !terms.isBarred(it));
+    }
+
+    /** The rows of another machine's books that "may yet count", leaving out those which a later instruction has overridden. */
+    Stream<Map.Entry<Place, Bid>> foreignRows() {
+        return uncommittedBooks()
+                .filter(book -> terms.takes(book) && pending().noneMatch(book::equals))
+                // Until its command ends, the rows may be on their way too.
+                .filter(book -> book.date().latestNs() <= given.played().startedNs())
+                .flatMap(book -> book.bids().entrySet().stream()
+                        .filter(row -> !terms.lacks(row.getKey().lot()))
+                        .filter(row -> hoped.last(row.getKey())
+                                .filter(last -> last.isLaterThan(book))
+                                .isEmpty()));
+    }
+
+    /** The bids of a kind as the folder has given them, and those whose withdrawal is unconfirmed, which "may yet win". */
+    Map<Place, Bid> mayWin(Function<View, Map<Place, Bid>> kind) {
         Map<Place, Bid> bids = new HashMap<>(kind.apply(firm));
+        World unwithdrawn = world.without(it -> (it.bids().isEmpty() || it.isBook()) && !world.hasArrived(it));
+        bids.putAll(kind.apply(unwithdrawn.hoped(terms, given.machine())));
         bids.putAll(kind.apply(hoped));
         return bids;
     }
@@ -39,8 +83,14 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
         return bid.exceedsItsDeposit() || bid.isGivenAway() || bid.ask().price() > terms.highestPrice();
     }
 
+    /** The same, unless the bid stands unchanged on its line. */
+    boolean stops(Place line, Bid bid) {
+        Bid old = hoped.standing().get(line);
+        return stops(bid) && !(old != null && old.ask().equals(bid.ask()) && old.deposit() == bid.deposit());
+    }
+
     Course sets(Place line, Bid bid) {
-        return stops(bid) ? Stop.MISFIT : Send.of(given.seals(terms, line, Map.of(line, bid)));
+        return stops(line, bid) ? Stop.MISFIT : Send.of(given.seals(terms, line, Map.of(line, bid)));
     }
 
     Send ends(Place place) {

@@ -23,7 +23,7 @@ record Terms(int listing, Stage stage, int highestPrice, int bars, int suspended
     Terms after(Step.Event event) {
         return switch (event) {
             case CANCEL -> at(Stage.CANCELLED);
-            case CLOSE -> at(Stage.CLOSED);
+            case CLOSE -> stage == Stage.OPEN ? at(Stage.CLOSED) : this;
             case POSTPONE -> relisted(Integer.MAX_VALUE);
             case NARROW -> relisted(Step.Event.NARROW_RANGE);
             case REVOKE -> new Terms(listing, stage, highestPrice, bars + 1, suspendedIn, northWithdrawnIn);
@@ -45,6 +45,7 @@ record Terms(int listing, Stage stage, int highestPrice, int bars, int suspended
 
     boolean takes(Instruction instruction) {
         return isOpen()
+                && instruction.kind() != Instruction.Kind.STOPPED
                 && instruction.listing() == listing
                 && !isBarred(instruction)
                 && !lacks(instruction.place().lot());

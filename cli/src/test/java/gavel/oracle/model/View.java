@@ -1,5 +1,6 @@
 package gavel.oracle.model;
 
+import gavel.oracle.model.Course.Warning;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The bids that some instructions give: "on each line your latest instruction stands". */
@@ -39,9 +41,18 @@ final class View {
         return bids((last, line) -> !isVoid(last, line));
     }
 
-    /** Those that are not yet "past". */
-    Map<Place, Bid> voided() {
-        return bids(this::isVoid);
+    /**
+     * Whether a void bid is to be told of. It "is past once you have given anything for its line, its lot or your book", which
+     * may or may not take in a bid on another of the lot's lines.
+     */
+    Warning voidBids(Predicate<Instruction> among) {
+        Set<Place> lines = bids(this::isVoid).keySet();
+        boolean isUntouched = lines.stream()
+                .filter(line -> among.test(last(line).orElseThrow()))
+                .anyMatch(line -> instructions.stream()
+                        .noneMatch(it -> it.place().lot().equals(line.lot())
+                                && (!isVoid(it, line) || it.isLaterThan(last(line).orElseThrow()))));
+        return isUntouched ? Warning.ALWAYS : lines.isEmpty() ? Warning.NEVER : Warning.MAYBE;
     }
 
     /** The lines that have ever had a bid, be it a void one. */

@@ -79,7 +79,8 @@ final class PaperGround implements Ground {
         if (!staysUp) {
             var _ = answer.thenRun(program::stop);
         }
-        simulation.pass(Duration.ZERO);
+        // An order comes with no pause, and is to find those entries on their way.
+        simulation.pass(command.fault() == Fault.STALLED_ENTRIES ? PAUSE : Duration.ZERO);
         if (command.fault() == Fault.DROWSY) {
             simulation.await(CompletableFuture.anyOf(answer, computer.uplink.firstRead));
         }

@@ -7,10 +7,12 @@ import gavel.client.trader.BidName;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
+import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.oracle.history.Answer;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -45,11 +48,12 @@ final class JavaDoor implements Door {
                 return Answer.NONE;
             }
             Bids bids = trader.bids(call.listing());
-            return Outcomes.read(Json.mapper()
-                    .valueToTree(
-                            command.verb() == Step.Verb.LIST
-                                    ? bids.statement(Progress.NONE)
-                                    : bids.send(request(command, call.slots()), consent(command), Progress.NONE)));
+            if (command.verb() == Step.Verb.LIST) {
+                Statement statement = bids.statement(Progress.NONE);
+                return answer(statement, statement.conclusion());
+            }
+            Outcome outcome = bids.send(request(command, call.slots()), consent(command), Progress.NONE);
+            return answer(outcome, outcome.conclusion());
         } catch (NothingSent e) {
             return Answer.nothingSent(2, e.getMessage());
         } catch (ClusterException e) {
@@ -62,6 +66,16 @@ final class JavaDoor implements Door {
     @Override
     public void close() {
         network.close();
+    }
+
+    private static Answer answer(Object told, Outcome.Conclusion conclusion) {
+        Answer read = Outcomes.read(Json.mapper().valueToTree(told));
+        Answer.Verdict verdict = switch (conclusion) {
+            case CONFIRMED -> Answer.Verdict.CONFIRMED;
+            case NEEDS_ATTENTION -> Answer.Verdict.FAILED;
+            case UNCONFIRMED -> Answer.Verdict.UNCONFIRMED;
+        };
+        return new Answer(verdict, read.bids(), read.words(), OptionalInt.of(verdict.ordinal()));
     }
 
     private static Consent consent(Step.Command command) {

@@ -1,0 +1,170 @@
+package gavel.oracle;
+
+import static gavel.oracle.Transcript.check;
+
+import org.junit.jupiter.api.Test;
+
+/** An instruction with no receipt keeps its date, is given as far as its folder knows, and is sent by nothing else. */
+class UnconfirmedTest {
+    @Test
+    void aResentChangeDoesNotOverrideALaterOne() {
+        check("""
+                main> place north 30
+                main held> replace north 90
+                other> replace north 20
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    void butItOverridesAnEarlierOneAfterRestarts() {
+        check("""
+                main> place north 30
+                other> replace north 90
+                restart
+                main held> replace north 20
+                restart
+                main> resend
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aRepeatedChangeOverridesWhatCameBetween() {
+        check("""
+                main> place north 30
+                main held> replace north 50
+                other held> replace north 70
+                main> replace north 50
+                exits 0
+                arrive
+                stands north 50
+                """);
+    }
+
+    @Test
+    void aRepeatedBidIsSentOnce() {
+        check("""
+                main held> place north 30
+                main> place north 30
+                exits 0
+                arrive
+                stands north 30
+                """);
+    }
+
+    @Test
+    void noOtherCommandSendsIt() {
+        check("""
+                main held> place north 30
+                main> place DE 20x60
+                main> list
+                exits 3
+                stands DE 20x60
+                """);
+    }
+
+    @Test
+    void theStandingBidsOwnWordsAreStaleBeneathAPendingRaise() {
+        check("""
+                main> place north 20
+                main held> replace north 50
+                main> place north 20
+                exits 2
+                main> replace north 20
+                arrive
+                stands north 20
+                """);
+    }
+
+    @Test
+    void aBidWhoseWithdrawalIsPendingCanBeReplaced() {
+        check("""
+                main> place north 50
+                main held> withdraw north
+                main> replace north 20
+                arrive
+                stands north 20
+                """);
+    }
+
+    @Test
+    void andStillStopsAnotherBesideIt() {
+        check("""
+                main> place DE 50x90 base
+                main held> withdraw DE base
+                main> place DE 20x60 peak
+                exits 2
+                """);
+    }
+
+    @Test
+    void aLateFurtherBidDoesNotOutliveTheWithdrawalOfItsReference() {
+        check("""
+                main held> add DE 90x70 base
+                other file> withdraw DE base
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aFurtherBidOutlivesTheWithdrawalOfAnotherLine() {
+        check("""
+                main> place north 30
+                main held> add north 90 #2
+                other> withdraw north #1
+                arrive
+                stands north 90
+                """);
+    }
+
+    @Test
+    void butNotThatOfItsLot() {
+        check("""
+                main> place north 30
+                main held> add north 90 #2
+                other> withdraw north
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    void itIsItsFoldersLastWordAfterAPostponement() {
+        check("""
+                main> place north 90
+                main held> replace north 50
+                postpone
+                main> resend
+                stands nothing
+                main> again
+                stands north 50
+                """);
+    }
+
+    @Test
+    void soIsAWithdrawalWhichIsThenKnownToEveryMachine() {
+        check("""
+                main> place north 90
+                main held> withdraw north
+                postpone
+                main> again
+                other> again
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aLateCopyOverridesNothing() {
+        check("""
+                main> place north 90
+                postpone
+                main held> again
+                other> place north 20
+                arrive
+                stands north 20
+                """);
+    }
+}
