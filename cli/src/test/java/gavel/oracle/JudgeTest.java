@@ -64,11 +64,10 @@ class JudgeTest {
                                 Stream.concat(before.stream(), Stream.of(step)).toList()));
             }
         }
-        assertThat(falsified)
-                .hasSizeGreaterThan(HISTORIES.size())
-                .allSatisfy(history -> assertThat(Judge.of(history))
-                        .as(Oracle.transcript(history))
-                        .isPresent());
+        assertThat(falsified.size()).isGreaterThan(HISTORIES.size());
+        assertThat(falsified.stream().filter(history -> Judge.of(history).isEmpty()))
+                .map(Oracle::transcript)
+                .isEmpty();
     }
 
     private static List<String> terms(Played step) {

@@ -48,8 +48,8 @@ record Changing(Reading reading, Row row, boolean beneath) {
         boolean had = reading.hoped().lines().stream()
                 .filter(place::covers)
                 .anyMatch(line -> reading.hoped().history(line).stream()
-                        .anyMatch(it ->
-                                it.bids().containsKey(line) && !reading.terms().voids(it, line.lot())
+                        .anyMatch(it -> it.bids().containsKey(line)
+                                && !reading.terms().voids(it, line.lot())
                                 && (!it.isBook() || reading.world().hasArrived(it))));
         boolean mayHaveHad = reading.hoped().lines().stream().anyMatch(place::covers)
                 || reading.world()
@@ -81,7 +81,8 @@ record Changing(Reading reading, Row row, boolean beneath) {
         Stream<Course> ends = named.keySet().stream()
                 .filter(line -> found.size() <= 1 && named.get(line).ask().equals(row.ask()))
                 .map(reading::ends);
-        boolean isClear = named.size() == 1 && (!found.isEmpty() || !isVoid(named))
+        boolean isClear = named.size() == 1
+                && (!found.isEmpty() || !isVoid(named))
                 && named.values().stream().allMatch(bid -> bid.ask().equals(row.ask()));
         return isClear ? ends : Stream.concat(ends, Stream.of(Stop.MISFIT));
     }

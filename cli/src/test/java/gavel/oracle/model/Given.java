@@ -85,6 +85,7 @@ record Given(int step, Step.Command command, Played played) {
                 terms.listing(),
                 terms.bars(),
                 place,
-                bids, Instruction.Kind.GIVEN);
+                bids,
+                Instruction.Kind.GIVEN);
     }
 }

@@ -92,7 +92,11 @@ final class Hearing {
             }
             case FAILED -> {
                 require(
-                        overtaken || (arrived && !stands) || send.warning() != Warning.NEVER || isJoined(start) || meetsABook(),
+                        overtaken
+                                || (arrived && !stands)
+                                || send.warning() != Warning.NEVER
+                                || isJoined(start)
+                                || meetsABook(),
                         Rule.CLEAR_INSTRUCTION_SUCCEEDS,
                         "nothing was refused, overridden or left out");
                 require(
@@ -139,14 +143,14 @@ final class Hearing {
                 && end.firm().standing().keySet().stream()
                         .filter(line -> given.rows().isEmpty() || isOnItsLots(line))
                         .map(line -> end.firm().last(line).orElseThrow())
-                        .anyMatch(it -> it.date().by() != given.machine() && !start.world().hasArrived(it));
+                        .anyMatch(it ->
+                                it.step() != given.step() && !start.world().hasArrived(it));
     }
 
     /** Whether a book that seems as if it may yet count would change a bid on one of the command's lots. */
     private boolean meetsABook() {
         return end.uncommittedBooks()
-                .flatMap(book -> Stream.concat(
-                        book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
+                .flatMap(book -> Stream.concat(book.bids().keySet().stream(), end.firm().standing().keySet().stream()))
                 .anyMatch(line -> given.rows().isEmpty() || isOnItsLots(line));
     }
 
@@ -181,9 +185,10 @@ final class Hearing {
         if (!doubts && answer.exit().isPresent()) {
             boolean fails = answer.verdict() == Verdict.FAILED;
             require(
-                    (fails && meetsABook()) || Stream.concat(end.withOrWithoutReceipts().map(Reading::firm), Stream.of(end.hoped()))
-.map(view -> view.waiting().isEmpty() ? view.voidBids(_ -> true) : Warning.ALWAYS)
-                            .anyMatch(warning -> warning != (fails ? Warning.NEVER : Warning.ALWAYS)),
+                    (fails && meetsABook())
+                            || Stream.concat(end.withOrWithoutReceipts().map(Reading::firm), Stream.of(end.hoped()))
+                                    .map(view -> view.waiting().isEmpty() ? view.voidBids(_ -> true) : Warning.ALWAYS)
+                                    .anyMatch(warning -> warning != (fails ? Warning.NEVER : Warning.ALWAYS)),
                     Rule.HEARS_THE_TRUTH,
                     fails ? "every bid competes" : "a bid does not compete");
         }

@@ -159,8 +159,10 @@ public final class Judge {
         boolean isRelisted = after.listing() > terms.listing();
         Stream<Terms> heard = Stream.concat(
                 Stream.of(terms.after(Step.Event.CANCEL)).filter(_ -> isRelisted),
-                Stream.of(after).filter(_ -> !(isRelisted && given.command().via().staysUp())));
-        Stream<Underway> refused = Stream.of(new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch))
+                Stream.of(after)
+                        .filter(_ -> !(isRelisted && given.command().via().staysUp())));
+        Stream<Underway> refused = Stream.of(
+                        new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch))
                 .filter(_ -> given.verb().instructs() && after.bars() > terms.bars());
         return Stream.concat(heard.flatMap(at -> begin(given, branch, at)), refused)
                 .flatMap(underway -> end(underway, underway.start.terms()));
@@ -170,11 +172,13 @@ public final class Judge {
         return branch.world.arrivals(at, false).flatMap(world -> {
             Reading reading = new Reading(given, world, at);
             return new Manual(reading).courses().map(course -> {
-                boolean leavesRows = given.verb() == Step.Verb.SET && given.fault().tellsTheTime();
+                boolean leavesRows =
+                        given.verb() == Step.Verb.SET && given.fault().tellsTheTime();
                 World next = switch (course) {
                     case Send send ->
                         world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1));
-                    case Stop stop when stop == Stop.NO_QUORUM && leavesRows ->
+                    case Stop stop
+                    when stop == Stop.NO_QUORUM && leavesRows ->
                         world.storing(List.of(given.book(at).stopped()), Set.of());
                     case Stop _ -> world;
                 };

@@ -86,7 +86,8 @@ record Manual(Reading reading) {
                         .map(Place::namedBy)
                         .toList()
                 : Place.of(given().rows());
-        return places.stream().anyMatch(place -> places.stream().filter(place::meets).count() > 1);
+        return places.stream()
+                .anyMatch(place -> places.stream().filter(place::meets).count() > 1);
     }
 
     private Stream<Course> instruct() {
@@ -147,14 +148,17 @@ record Manual(Reading reading) {
 
     private Course book() {
         Instruction book = given().book(terms());
-        return book.bids().entrySet().stream().anyMatch(row -> reading.stops(row.getKey(), row.getValue())) ? Stop.MISFIT : Send.of(book);
+        return book.bids().entrySet().stream().anyMatch(row -> reading.stops(row.getKey(), row.getValue()))
+                ? Stop.MISFIT
+                : Send.of(book);
     }
 
     /** The desk "resends it unchanged". Nothing resends a book. */
     private Send resend() {
         // One that has arrived may lack its receipt, which a fault can keep away.
         return Send.NOTHING.resending(reading.world()
-                .such((_, at) -> at.folders().contains(given().machine()) && !(at.arrived() && given().fault().isFair()))
+                .such((_, at) -> at.folders().contains(given().machine())
+                        && !(at.arrived() && given().fault().isFair()))
                 .filter(it -> terms().takes(it) && !it.isBook())
                 .toList());
     }

@@ -93,7 +93,8 @@ record Placing(Reading reading, Row row, Place line) {
 
     /** "The row's reference stands on another line, which no row sets", or "the row opens a line, beside a bid". */
     private boolean isStoppedBy(Stream<Map.Entry<Place, Bid>> bids) {
-        return bids.filter(other -> other.getKey().lot().equals(row.lot()) && !other.getKey().equals(line))
+        return bids.filter(other -> other.getKey().lot().equals(row.lot())
+                        && !other.getKey().equals(line))
                 .anyMatch(other -> (other.getValue().hasReferenceOf(row) && !isSet(other.getKey()))
                         || (!isFurther() && opensItsLine() && needsFurther(other)));
     }

@@ -28,8 +28,8 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
 
     /** This, and the same where an instruction that has arrived is still unconfirmed, since its receipt is on its way. */
     Stream<Reading> withOrWithoutReceipts() {
-        List<Instruction> receipted = world.such(
-                        (_, at) -> at.arrived() && !(at.senders() > 0 && at.folders().contains(given.machine())))
+        List<Instruction> receipted = world.such((_, at) ->
+                        at.arrived() && !(at.senders() > 0 && at.folders().contains(given.machine())))
                 .toList();
         return isAnyProgramSending()
                 ? Stream.of(this, new Reading(given, world, terms, new View(terms, receipted), hoped))
@@ -46,8 +46,8 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
     boolean awaitsBook(String lot) {
         return pending()
                 .filter(Instruction::isBook)
-                .flatMap(book -> Stream.concat(
-                        book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
+                .flatMap(book ->
+                        Stream.concat(book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
                 .anyMatch(Place.lot(lot)::covers);
     }
 

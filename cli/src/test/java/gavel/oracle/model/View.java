@@ -51,7 +51,8 @@ final class View {
                 .filter(line -> among.test(last(line).orElseThrow()))
                 .anyMatch(line -> instructions.stream()
                         .noneMatch(it -> it.place().lot().equals(line.lot())
-                                && (!isVoid(it, line) || it.isLaterThan(last(line).orElseThrow()))));
+                                && (!isVoid(it, line)
+                                        || it.isLaterThan(last(line).orElseThrow()))));
         return isUntouched ? Warning.ALWAYS : lines.isEmpty() ? Warning.NEVER : Warning.MAYBE;
     }
 
