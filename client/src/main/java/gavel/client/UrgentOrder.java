@@ -6,12 +6,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A cancellation, suspension, revocation or withdrawal of lots on its way. Validators hold it, and put it ahead of the cuts.
+ * They do that for a cancellation however long the quorum is away. Any other misses an auction unless a quorum has voted for it by
+ * 10 s after that one's close, whoever holds it.
  *
  * @param outcome completes once the log has decided it, which takes a quorum
  * @param holders completes within a few seconds, with or without a quorum
  */
 public record UrgentOrder(CompletableFuture<Outcome> outcome, CompletableFuture<Holders> holders) {
-    /** How sure it is that it will be logged in time. */
+    /** How sure it is that it will be logged ahead of the cuts, within that limit. */
     public enum Certainty {
         /** The other validators are enough to log a cut first. */
         NONE,
@@ -24,7 +26,7 @@ public record UrgentOrder(CompletableFuture<Outcome> outcome, CompletableFuture<
     /**
      * What the validators said.
      *
-     * @param holding how many have it on disk, and will give no vote that could make it too late
+     * @param holding how many have it on disk, and until that limit will give no vote that could make it too late
      */
     public record Holders(int answered, int holding) {
         /** The fewest that leave the others short of a quorum. */

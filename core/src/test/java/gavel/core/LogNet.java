@@ -1,5 +1,6 @@
 package gavel.core;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.Peer;
@@ -121,6 +122,8 @@ public final class LogNet {
 
     private Node load(Peer peer) {
         ManualHost host = disks.getOrDefault(peer, new ManualHost());
+        // Its physical clock went on while it was down.
+        host.skewNs = Duration.ofMillis(nowMs).toNanos() - host.monotonicNs();
         Self self = new Self(keys.cluster(), peer, keys.identity(peer.validator()), host);
         Node node = new Node(host, self, new ControlLog(self, () -> 0, () -> {}));
         up.put(peer, node);

@@ -64,7 +64,7 @@ final class BarOrders {
                     client.cluster(),
                     replacement.map(key -> exchange.revoke(account, key)).orElseGet(() -> exchange.suspend(account)),
                     holders -> "no quorum has logged the order yet. "
-                            + prospects(
+                            + prospectsAtTheClose(
                                     client.cluster(),
                                     holders,
                                     "it will reach every open auction whose close had not come when it was signed",
@@ -113,7 +113,8 @@ final class BarOrders {
             if (result.missed().isEmpty()) {
                 return result.unknown().isEmpty() ? Exit.OK : Exit.FAILED;
             }
-            note("It cannot reach an auction after its close, or one that was listed before the upgrade to 4.0.0."
+            note("It reaches an auction only if it is signed before the close and finds a quorum within 10 s of it,"
+ + " and none that was listed before the upgrade to 4.0.0."
                     + " 'gavel exchange cancel' still voids all of an auction's bids until its close entry.");
             return Exit.FAILED;
         }

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.core.host.Timer;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
@@ -86,11 +87,24 @@ abstract class UrgentAction extends ExchangeAction {
      * @param doubtful the same if it may not be
      */
     static String prospects(Cluster cluster, UrgentOrder.Holders holders, String certain, String doubtful) {
+        return prospects(cluster, holders, "That settles it: " + certain, "When a quorum returns " + certain, doubtful);
+    }
+
+    /** The same for an order that voids bids, which validators give up soon after a close. */
+    static String prospectsAtTheClose(Cluster cluster, UrgentOrder.Holders holders, String certain, String doubtful) {
+        String ifInTime = "If a quorum returns in time, " + certain;
+        return prospects(cluster, holders, ifInTime, ifInTime, doubtful)
+                + " It is lost for an auction if no quorum has voted for it by %d s after that one's close. You can still cancel or postpone that auction."
+                        .formatted(Timer.ORDER_AFTER_CLOSE.duration().toSeconds());
+    }
+
+    private static String prospects(
+            Cluster cluster, UrgentOrder.Holders holders, String againstLiars, String againstCrashes, String doubtful) {
         String verdict = switch (holders.certainty(cluster)) {
-            case AGAINST_LIARS -> "That settles it: %s.".formatted(certain);
+            case AGAINST_LIARS -> againstLiars + ".";
             case AGAINST_CRASHES ->
-                "When a quorum returns %s, unless one of them lies or loses its disk: to rule that out takes %d."
-                        .formatted(certain, cluster.quorum());
+                "%s, unless one of them lies or loses its disk: to rule that out takes %d."
+                        .formatted(againstCrashes, cluster.quorum());
             case NONE ->
                 "%s: it takes %d to prevent that, and %d if some lie."
                         .formatted(doubtful, UrgentOrder.Holders.neededAgainstCrashes(cluster), cluster.quorum());

@@ -56,11 +56,12 @@ final class WithdrawLotsCommand extends UrgentAction {
                 client.cluster(),
                 client.exchange(key()).withdrawLots(id, positions),
                 holders -> "no quorum has logged the order yet. "
-                        + prospects(
+                        + prospectsAtTheClose(
                                 client.cluster(),
                                 holders,
                                 "the lots will be withdrawn",
-                                "The lots may be withdrawn, but they may still be sold")));
+                                "The lots may be withdrawn, but they may still be sold")
+                        + " If you postpone it, take these lots out of the file."));
         List<String> names =
                 positions.stream().map(lot -> listing.lots().get(lot).name()).toList();
         print(

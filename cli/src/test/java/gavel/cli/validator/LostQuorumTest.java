@@ -55,27 +55,48 @@ class LostQuorumTest {
     @Test
     void soDoesASuspensionThoughItsRepeatComesAfterTheClose(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
+            Instant close = suspendInAnOutage(admin, folder, 600);
+            admin.restartAt(close);
+            admin.launch(config("c"));
+            admin.launch(config("d"));
+            admin.refused("exchange suspend hydro" + EXCHANGE, 3, "no quorum has logged the order yet");
+            admin.restartAt(close, config("a"), config("c"), config("d"));
+
+            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
+                    .doesNotContain("hydro");
+            assertThat(admin.ok("auction rows north --auction day" + CLUSTER)).contains("suspended");
+        }
+    }
+
+    @Test
+    void butIfTheQuorumReturnsMuchLaterTheBidsCountAndTheRepeatSaysSo(@TempDir Path folder) throws Exception {
+        try (Administrator admin = new Administrator(folder)) {
+            Instant close = suspendInAnOutage(admin, folder, 20);
+            Thread.sleep(Math.max(0, Instant.now().until(close.plusSeconds(10)).toMillis()));
+            admin.start(config("a"));
+
+            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER)).contains("hydro");
+            admin.refused("exchange suspend hydro" + EXCHANGE, 1, "It did NOT reach day");
+        }
+    }
+
+    /** Returns the close. */
+    private Instant suspendInAnOutage(Administrator admin, Path folder, int closesInS) throws Exception {
             start(admin);
             Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
             Files.writeString(folder.resolve("money.csv"), "account,amount\nhydro,500\n");
             Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,10,500\n");
             admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
             admin.ok("exchange credit @money.csv --reference first" + EXCHANGE);
-            Instant close = Instant.now().plusSeconds(20);
+            Instant close = Instant.now().plusSeconds(closesInS);
             admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE);
             admin.ok("bid place north 400 --account @hydro" + CLUSTER);
             admin.stop(config("a"), config("b"));
 
-            admin.refused("exchange suspend hydro" + EXCHANGE, 3, "held by 2 of 4 validators");
-            Thread.sleep(Math.max(0, Instant.now().until(close).toMillis()));
-            admin.refused("exchange suspend hydro" + EXCHANGE, 3, "no quorum has logged the order yet");
-            admin.stop(config("c"), config("d"));
-            admin.start(config("a"), config("c"), config("d"));
-
-            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
-                    .doesNotContain("hydro");
-            assertThat(admin.ok("auction rows north --auction day" + CLUSTER)).contains("suspended");
-        }
+            Administrator.Ran ran = admin.gavel("exchange suspend hydro" + EXCHANGE);
+        assertThat(ran.exit()).isEqualTo(3);
+        assertThat(ran.text()).contains("held by 2 of 4 validators. If a quorum returns in time", "lost for an auction if no quorum has voted for it by 10 s after");
+            return close;
     }
 
     @Test

@@ -270,8 +270,8 @@ public enum Timer {
      * Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but only this often.
      */
     ACROSS_SHARDS(ofSeconds(1)),
-    /** How long after a close an order that is dated before it may still be on its way from the exchange. */
-    ORDER_IN_TRANSIT(ofSeconds(10)),
+    /** How long after a close an order that voids bids there still gets votes. Its date is only the exchange's word. */
+    ORDER_AFTER_CLOSE(ofSeconds(10)),
     /**
      * How long a peer that sent false work is ignored. Such work then takes a thousandth of a worker, and a repaired
      * peer is soon heard.

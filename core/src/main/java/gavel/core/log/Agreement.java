@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A process votes PREPARE once in a round, for its leader's block, unless it is locked on another, or
- *       is not locked and holds an {@link UrgentOrders urgent order} that must come first.
+ *       is not locked and holds an {@link UrgentOrders urgent order} that must come first, or finds the block's order overdue.
  *   <li>A quorum of those is a lock. A process that holds one from its present view, and its body, votes COMMIT.
  *   <li>A quorum of those commits the block.
  * </ol>

@@ -65,8 +65,8 @@ public final class ControlLog {
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
-        this.urgent = new UrgentOrders(self.store(), replica.ledger());
-        this.pool = new Pool(self, replica.ledger(), this::leader, this::onPooled);
+        this.urgent = new UrgentOrders(self.host(), replica.ledger());
+        this.pool = new Pool(self, replica.ledger(), urgent, this::leader, this::onPooled);
         this.adoption = new Adoption(self, replica.ledger(), pool::submit);
         this.postponements = new Postponements(self, replica.ledger(), entriesTaken);
         this.backfill = new Backfill(self, replica.ledger(), archive, checkpoints, postponements::onFilledIn);
@@ -128,17 +128,15 @@ public final class ControlLog {
     /**
      * Takes a verified order that {@linkplain gavel.protocol.ledger.Instruction#isUrgent is urgent}, also with no quorum and
      * during recovery. It replies true once that is on this disk, if this process has voted for no block that could defeat
-     * it, and so never will.
+     * it, and so will not before the order is {@linkplain UrgentOrders overdue}.
      */
     public void hold(Order order, Consumer<Boolean> reply) {
         if (order.isRetired()) {
             reply.accept(false);
             return;
         }
-        if (!orders.mayBeBackdated(order)) {
-            urgent.offer(order);
-            pool.submit(order);
-        }
+        urgent.offer(order);
+        pool.submit(order);
         boolean holds = urgent.covers(order)
                 && !urgent.isPartlyLate(order)
                 && agreement.filter(it -> !it.mayHaveVotedAgainst(order)).isPresent();

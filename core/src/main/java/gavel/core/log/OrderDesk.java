@@ -75,14 +75,6 @@ final class OrderDesk {
         }
     }
 
-    /**
-     * Whether it comes too late for its date to be believed. It is then taken only once the cut has made that harmless, or
-     * from a peer, which may have held it since before the close.
-     */
-    boolean mayBeBackdated(Order order) {
-        return ledger.reachesBack(order, self.host().wallNs() - Timer.ORDER_IN_TRANSIT.ns());
-    }
-
     /** Answers from the block itself, since the ledger forgets an order at once if it has the earliest date. */
     void onApplied(Commit commit) {
         commit.header().decision().ifPresent(decision -> {
@@ -118,7 +110,7 @@ final class OrderDesk {
             reply.accept(refusal(Refusal.BUSY));
         } else if (lacksRoom.isPresent()) {
             reply.accept(refusal(lacksRoom.get()));
-        } else if (callers < MAX_CALLERS && !mayBeBackdated(order) && pool.add(order, size.get(), true)) {
+        } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {
             waiting.computeIfAbsent(order.subject(), _ -> new Callers(order, new ArrayList<>()))
                     .replies()
                     .add(reply);

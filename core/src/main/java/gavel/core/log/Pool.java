@@ -87,6 +87,7 @@ final class Pool {
 
     private final Self self;
     private final Ledger ledger;
+    private final UrgentOrders urgent;
     private final Supplier<Integer> leader;
     private final Consumer<Command> onAdded;
     private final PeerJobs checking;
@@ -96,9 +97,10 @@ final class Pool {
     /** Rivals for one subject are checked one at a time, since the first is nearly always valid. */
     private final Map<Digest, Deque<Offered>> unchecked = new HashMap<>();
 
-    Pool(Self self, Ledger ledger, Supplier<Integer> leader, Consumer<Command> onAdded) {
+    Pool(Self self, Ledger ledger, UrgentOrders urgent, Supplier<Integer> leader, Consumer<Command> onAdded) {
         this.self = self;
         this.ledger = ledger;
+        this.urgent = urgent;
         this.leader = leader;
         this.onAdded = onAdded;
         this.checking = new PeerJobs(self.host(), Host.Priority.URGENT, MAX_UNCHECKED_PER_PEER);
@@ -144,9 +146,9 @@ final class Pool {
     boolean mustWait(Command command) {
         return ledger.mustWait(command)
                 || (command instanceof Order order
-                        && successorIn(order)
+                        && (urgent.mustWait(order) || successorIn(order)
                                 .filter(next -> !self.host().acceptsSuccessor(next.id()))
-                                .isPresent());
+                                .isPresent()));
     }
 
     /** Only what names a successor is judged here, since a large order takes long. */
@@ -262,6 +264,9 @@ final class Pool {
     void tick() {
         long nowNs = self.host().monotonicNs();
         for (Waiting entry : waiting.values()) {
+            if (!entry.early && entry.command instanceof Order order) {
+                entry.early = urgent.mustWait(order);
+            }
             if (nowNs - entry.resendNs >= 0) {
                 if (entry.early && !mustWait(entry.command)) {
                     entry.early = false;

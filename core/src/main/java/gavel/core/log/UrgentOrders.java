@@ -1,5 +1,7 @@
 package gavel.core.log;
 
+import gavel.core.host.Timer;
+import gavel.core.host.Host;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.protocol.ledger.Command;
@@ -17,11 +19,16 @@ import java.util.Optional;
  * The {@linkplain Instruction#isUrgent urgent orders} that this process holds until they are logged. They are on disk, so they
  * outlast a loss of the quorum, and while one is held the process helps to lock no block that would make it too late. So
  * n - q + 1 honest holders put it ahead of the cuts.
+ *
+ * <p>For one that voids bids, that ends {@link Timer#ORDER_AFTER_CLOSE} after a close that it would reach. It is then
+ * <i>overdue</i>, since nobody can tell it from one that was made up later. It gets no vote until that close has a cut or its
+ * auctions are cancelled, and then does what it still can.
  */
 final class UrgentOrders {
     private static final int MAX_HELD = 256;
     private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
 
+    private final Host host;
     private final Store store;
     private final Ledger ledger;
     private final List<Order> stored = new ArrayList<>();
@@ -29,8 +36,9 @@ final class UrgentOrders {
     /** Those of them that would take effect now. */
     private final List<Order> held = new ArrayList<>();
 
-    UrgentOrders(Store store, Ledger ledger) {
-        this.store = store;
+    UrgentOrders(Host host, Ledger ledger) {
+        this.host = host;
+        this.store = host.store();
         this.ledger = ledger;
         STORED.scan(store, stored::add);
         dropSpent();
@@ -57,6 +65,7 @@ final class UrgentOrders {
     /** The block that a leader proposes before any other. */
     Optional<Body> body() {
         return held.stream()
+                .filter(order -> !isOverdue(order))
                 .sorted(Comparator.comparingLong(Order::issuedNs))
                 .map(order -> new Body(List.of(order)))
                 .filter(body -> !precede(body))
@@ -69,7 +78,13 @@ final class UrgentOrders {
 
     /** Whether a held order must come before this block. */
     boolean precede(Body body) {
-        return held.stream().anyMatch(order -> defeats(body, order));
+        return held.stream().anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
+    }
+
+    /** Whether the order is overdue, or would overtake one that is. That one may still be needed for other auctions. */
+    boolean mustWait(Order order) {
+        return isOverdue(order)
+                || held.stream().anyMatch(other -> isOverdue(other) && overtakes(new Body(List.of(order)), other));
     }
 
     /** Whether the order may do less after this block than before it. */
@@ -79,9 +94,9 @@ final class UrgentOrders {
                 || cancelsItsAuction(body, order);
     }
 
-    /** Whether a suspension or a revocation already comes too late for an auction that closes after its date. */
+    /** Whether an order that voids bids already comes too late for an auction that closes after its date. */
     boolean isPartlyLate(Order order) {
-        return !(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs());
+        return isOverdue(order) || (!(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs()));
     }
 
     /** Forgets those that are logged, or can no longer take effect. */
@@ -99,6 +114,10 @@ final class UrgentOrders {
                 }
             }
         }
+    }
+
+    private boolean isOverdue(Order order) {
+        return ledger.reachesBack(order, host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns());
     }
 
     private boolean endsItsTime(Command command, Order order) {

@@ -1,5 +1,8 @@
 package gavel.core.log;
 
+import gavel.protocol.log.Body;
+import java.util.Optional;
+import java.time.Duration;
 import static gavel.core.log.Market.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -210,41 +213,146 @@ class HeldBarsTest {
     void oneThatFirstComesLongAfterTheCloseIsLoggedAfterTheCutAndSaysSo() {
         net.runMs(11_000);
         assertThat(hold(inTime, 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
-        assertThat(order(inTime).isRefused(Refusal.BUSY)).isTrue();
         assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
-        assertThat(order(inTime))
-                .isEqualTo(new Outcome.Barred(false, List.of(), List.of(market.id("day"), market.id("twin"))));
+        assertThat(order(inTime)).isEqualTo(missedBoth());
     }
 
     @Test
-    void oneThatCameInTimeStillHoldsAfterALongOutage() {
-        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
-        hold(inTime, 5, 6, 7);
-        net.runMs(11_000);
-        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
-        net.start(1, 2, 3, 4);
-        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
-    }
-
-    @Test
-    void evenIfOnlyOneOfItsHoldersIsThenUp() {
+    void oneHolderIsEnoughIfTheQuorumReturnsWithinTenSeconds() {
         IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
         assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
         IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
-        net.runMs(11_000);
+        net.runMs(7_000);
         net.start(1, 2, 3, 4);
         assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterALongerOutageItIsLostAndDelaysNoCut(boolean holdersRestart) {
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(true);
+        net.runMs(11_000);
+        assertThat(hold(inTime, 5, 6, 7)).containsOnly(false);
+        if (holdersRestart) {
+            IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+            net.start(5, 6, 7);
+        }
+        net.start(1, 2);
+
+        submitCuts();
+        assertThat(net.msUntil(this::areCut)).isLessThan(2_000);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        net.msUntil(() -> net.log(1).ledger().decided(inTime).isPresent());
+        assertThat(order(inTime)).isEqualTo(missedBoth());
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a liar can pass an order on as one that it has held since before the close",
-            withExceptions = AssertionError.class)
     void aLiarCannotBringInOneThatIsBackdated() {
         net.runMs(11_000);
         net.log(7).submit(inTime);
         net.runMs(1000);
         assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    /** A clock that is set back makes an honest log play the liar: it holds the order, proposes it and votes for it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norCanLiarsThatLead(boolean withdrawsLots) {
+        Order backdated = withdrawsLots ? signed(CLOSE_NS - 1, HEIGHT, withdrawal()) : inTime;
+        net.runMs(11_000);
+        int leader = net.log(1).leader();
+        for (int liar : List.of(leader, leader % 7 + 1)) {
+            net.node(liar, 0).host().skewNs = -Duration.ofHours(1).toNanos();
+            assertThat(hold(backdated, liar)).containsOnly(true);
+        }
+        net.runMs(5_000);
+        assertThat(net.traffic)
+                .anyMatch(packet -> packet.message() instanceof LogMessage.Propose proposal
+                        && proposal.body().flatMap(Body::order).equals(Optional.of(backdated)));
+
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+        assertThat(auctions()).noneMatch(auction -> auction.isWithdrawn(0));
+    }
+
+    /** It may be committed somewhere, so passing over it would fork the log. */
+    @Test
+    void oneThatAQuorumHasLockedInTimeCountsHoweverLongTheOutage() {
+        net.lose = packet -> packet.message() instanceof LogMessage.Voted voted && voted.phase() == Phase.COMMIT;
+        hold(inTime, 1);
+        net.msUntil(() -> net.logs().stream().allMatch(log -> log.state().lock().isPresent()));
+        net.runMs(11_000);
+        IntStream.rangeClosed(1, 7).forEach(validator -> net.kill(validator, 0));
+        net.lose = _ -> false;
+        net.start(3, 4, 5, 6, 7);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.REVOKED);
+    }
+
+    @Test
+    void votesInTimeThatAreOneShortOfALockHoldUpNothing() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        hold(inTime, 1, 2, 3, 4);
+        net.runMs(11_000);
+        assertThat(net.traffic)
+                .anyMatch(packet -> packet.message() instanceof LogMessage.Voted voted
+                        && voted.header().height() > HEIGHT);
+        net.start(5);
+        assertThat(onceCut(1)).containsOnly(KeyStatus.ADMITTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-20, 20})
+    void aWrongClockInABareQuorumCostsOnlyTime(int aheadS) {
+        IntStream.of(6, 7).forEach(validator -> net.kill(validator, 0));
+        net.runMs(aheadS < 0 ? 11_000 : 0);
+        net.node(3, 0).host().skewNs = Duration.ofSeconds(aheadS).toNanos();
+        hold(inTime, 1, 2, 3, 4, 5);
+
+        submitCuts();
+        assertThat(net.msUntil(this::areCut)).isLessThan(30_000);
+        assertThat(order(inTime)).isEqualTo(missedBoth());
+    }
+
+    @Test
+    void oneThatIsLostForOneCloseStillReachesTheNextAndNothingOvertakesIt() {
+        var _ = order(market.order(market.list("tomorrow", Duration.ofDays(1).toNanos())));
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        hold(inTime, 5, 6, 7);
+        net.runMs(11_000);
+        net.start(1, 2, 3, 4);
+        Order planned = signed(1000, HEIGHT + 1, new Instruction.ChangeKey("alice", key(3)));
+        net.logs().forEach(log -> log.submit(planned));
+        net.runMs(3_000);
+
+        submitCuts();
+        assertThat(order(inTime))
+                .isEqualTo(new Outcome.Barred(
+                        false, List.of(market.id("tomorrow")), List.of(market.id("day"), market.id("twin"))));
+    }
+
+    @Test
+    void whileOneIsOverdueTheExchangeCanCancelAndGiveOtherOrders() {
+        IntStream.of(1, 2, 3, 4).forEach(validator -> net.kill(validator, 0));
+        Order withdrawal = signed(CLOSE_NS - 1, HEIGHT, withdrawal());
+        hold(inTime, 5, 6, 7);
+        hold(withdrawal, 5, 6, 7);
+        net.runMs(11_000);
+        net.start(1, 2);
+
+        assertThat(order(market.order(Market.enrol("bob", 9)))).isEqualTo(new Outcome.Applied());
+        assertThat(order(signed(CLOSE_NS + 1, HEIGHT, new Instruction.Cancel(market.id("twin"), "Storm"))))
+                .isInstanceOf(Outcome.Cancelled.class);
+        assertThat(order(withdrawal)).isInstanceOf(Outcome.Refused.class);
+        assertThat(net.log(1).ledger().decided(inTime)).isEmpty();
+    }
+
+    @Test
+    void aLostWithdrawalOfLotsIsRefused() {
+        Order withdrawal = signed(CLOSE_NS - 1, HEIGHT, withdrawal());
+        net.runMs(11_000);
+        hold(withdrawal, 1);
+        submitCuts();
+        assertThat(order(withdrawal).isRefused(Refusal.PAST_CLOSE)).isTrue();
     }
 
     @Test
@@ -287,11 +395,27 @@ class HeldBarsTest {
 
     /** What each validator then makes of this key in each auction. */
     private List<KeyStatus> onceCut(int key) {
-        net.logs().forEach(log -> List.of("day", "twin").forEach(name -> log.submit(market.close(name, 0))));
-        net.msUntil(() -> auctions().stream().allMatch(auction -> auction.cut(0).isPresent()));
+        submitCuts();
+        net.msUntil(this::areCut);
         return auctions().stream()
                 .map(auction -> auction.bidders().status(key(key)))
                 .toList();
+    }
+
+    private void submitCuts() {
+        net.logs().forEach(log -> List.of("day", "twin").forEach(name -> log.submit(market.close(name, 0))));
+    }
+
+    private boolean areCut() {
+        return auctions().stream().allMatch(auction -> auction.cut(0).isPresent());
+    }
+
+    private Instruction withdrawal() {
+        return new Instruction.WithdrawLots(market.id("twin"), List.of(0));
+    }
+
+    private Outcome missedBoth() {
+        return new Outcome.Barred(false, List.of(), List.of(market.id("day"), market.id("twin")));
     }
 
     private List<Auction> auctions() {

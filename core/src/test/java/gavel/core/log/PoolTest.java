@@ -26,7 +26,7 @@ class PoolTest {
         Ledger ledger = new Ledger(market.cluster);
         ledger.apply(List.of(market.order(market.list("day"))));
         List<Command> added = new ArrayList<>();
-        Pool pool = new Pool(ALL.self(1, host), ledger, () -> 1, added::add);
+        Pool pool = new Pool(ALL.self(1, host), ledger, new UrgentOrders(host, ledger), () -> 1, added::add);
         Command sound = market.blind("day", 2, 1);
         Command anothers = market.blind("day", 3, 2);
         Command unsound = new Command.PublishProvedBlind(ProvedBlind.sign(
@@ -50,7 +50,8 @@ class PoolTest {
         Market market = new Market(ALL);
         ManualHost host = new ManualHost();
         List<Command> added = new ArrayList<>();
-        Pool pool = new Pool(ALL.self(1, host), new Ledger(market.cluster), () -> 1, added::add);
+        Ledger ledger = new Ledger(market.cluster);
+        Pool pool = new Pool(ALL.self(1, host), ledger, new UrgentOrders(host, ledger), () -> 1, added::add);
         List<Instruction.Transfer> rows = IntStream.range(0, Instruction.MAX_ROWS)
                 .mapToObj(row -> new Instruction.Transfer("%064d".formatted(row), new Money(1)))
                 .toList();

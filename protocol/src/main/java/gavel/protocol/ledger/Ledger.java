@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import java.util.stream.Stream;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
@@ -170,11 +171,12 @@ public final class Ledger {
 
     /** Whether the order's date lets it void entries in an auction that closed before this time. */
     public boolean reachesBack(Order order, long timeNs) {
-        return order.instruction().isUrgent()
-                && !(order.instruction() instanceof Instruction.Cancel)
-                && auctions.unsettled().stream()
-                        .anyMatch(auction ->
-                                auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
+        Stream<Auction> concerned = switch (order.instruction()) {
+            case Instruction.WithdrawLots lots -> auction(lots.auction()).stream();
+            case Instruction.Cancel _ -> Stream.empty();
+            case Instruction other -> auctions.unsettled().stream().filter(_ -> other.isUrgent());
+        };
+        return concerned.anyMatch(auction -> auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */

@@ -38,7 +38,8 @@ public enum Refusal {
             "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
     UNKNOWN_LOT("the auction has no such lot"),
     PAST_CLOSE(
-            "lots can be withdrawn only before the close, and only from an auction that was listed by 4.0.0 or later"),
+            "the lots were not withdrawn. The order must be signed before the close and find a quorum within 10 s of it,"
+                    + " and the auction must have been listed by 4.0.0 or later"),
     TOO_MANY_DIVISIBLE_LOTS(
             "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions");
 

@@ -139,6 +139,17 @@ final class Exchange {
         agenda.at(closeNs, () -> pressAfterACut(order, auction));
     }
 
+    /** Makes up a bar or a withdrawal of lots after the close, and dates it before. The liars take it, and pass it on as one that they held. */
+    void backdate(long atNs, Sale sale, Trader trader) {
+        Order order = sign(
+                sale.closesAtNs() - MS,
+                dice.chance(0.7) ? bar(trader) : new Instruction.WithdrawLots(sale.id(), List.of(0)));
+        agenda.at(atNs, () -> doors.stream()
+                .filter(door -> !witness.isHonest(door))
+                .forEach(liar -> liar.call(validator -> validator.log().submit(order))));
+        order(atNs + dice.spanNs(1, 3000), order);
+    }
+
     private void pressAfterACut(Order order, AuctionWatch auction) {
         if (auction.hasACut() || agenda.nowNs() > auction.sale().closesAtNs() + KEPT_BACK_NS) {
             press(order);

@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.core.message.CloseMessage;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
@@ -273,9 +274,24 @@ public final class Simulation {
         if (dice.chance(0.15)) {
             long healingNs = lastCloseNs + dice.spanNs(10_000, 30_000);
             nemesis.troubleUntil(lastCloseNs, healingNs);
+            if (dice.nextBoolean()) {
+                planBackdating(healingNs);
+            }
             return healingNs;
         }
         return lastCloseNs + (dice.chance(0.1) ? -dice.spanNs(10, 1000) : dice.spanNs(300, 8000));
+    }
+
+    /** Keeps an auction from its cut, and has the exchange try to void bids there, before and after the limit. */
+    private void planBackdating(long healingNs) {
+        Sale sale = witness.auctions().getLast().sale();
+        agenda.at(Math.max(agenda.nowNs(), sale.closesAtNs()), () -> {
+            Network.Obstacle outage = network.obstruct((_, _, message) -> message instanceof CloseMessage, false);
+            agenda.at(healingNs, outage::remove);
+        });
+        for (int left = dice.between(1, 3); left > 0; left--) {
+            exchange.backdate(dice.nextLong(sale.closesAtNs() + 7 * SECOND, healingNs), sale, dice.pick(market.traders()));
+        }
     }
 
     private void requireResults(List<Machine> healed, long fromNs) {

@@ -60,7 +60,8 @@ class InsidersTest extends OnFourMachines {
                 KEYS.exchange(),
                 beforeNs,
                 new Order.After(Long.MAX_VALUE, new Instruction.Suspend("anna", true)));
-        OrderReply _ = ask(1, (validator, then) -> validator.log().order(backdated, then));
+        machines.forEach(machine -> machine.call(validator -> validator.log().order(backdated, _ -> {})));
+        run(5 * SECOND);
         outage.remove();
         assertThat(statuses(bid)).doesNotContain(Status.SUSPENDED);
     }

@@ -3,6 +3,7 @@ package gavel.rehearsal.sim;
 import static gavel.rehearsal.sim.check.Invariant.ALL_OPEN_OR_NONE;
 import static gavel.rehearsal.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.rehearsal.sim.check.Invariant.BARRED_KEYS_WIN_NOTHING;
+import static gavel.rehearsal.sim.check.Invariant.BARS_ARE_NOT_BACKDATED;
 import static gavel.rehearsal.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.rehearsal.sim.check.Invariant.CERTIFIED_STAYS_STORED;
 import static gavel.rehearsal.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
@@ -541,6 +542,9 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "protocol.ledger.Bidders",
                             "status(key) != KeyStatus.ADMITTED",
                             "status(key) == KeyStatus.REVOKED"),
+            bug("a vote for a bar that was made up long after the close", BARS_ARE_NOT_BACKDATED)
+                    .on(Scene.BACKDATED)
+                    .in("core.log.UrgentOrders", "host.wallNs() - Timer.ORDER_AFTER_CLOSE.ns()", "0"),
             bug("a bar that was signed after the close", BARS_COME_BEFORE_CUTS)
                     .on(Scene.BARS)
                     .in("protocol.ledger.Auctions", "&& issuedNs < closeNs", ""),

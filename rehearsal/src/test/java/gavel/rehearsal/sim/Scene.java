@@ -1,5 +1,6 @@
 package gavel.rehearsal.sim;
 
+import gavel.rehearsal.sim.cast.Sale;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -54,6 +55,8 @@ enum Scene {
     REOPENED,
     /** The exchange bars accounts before a close, after it, and after a cut. */
     BARS,
+    /** The cut is long overdue when the exchange makes up bars, and gives them to a liar. */
+    BACKDATED,
     /** A liar's lanes have a rival, a gap, a split vote and a backdated record. */
     FORKED_LANES,
     /** A batch's voters all lose power as the last one votes, and are then offered its rival. */
@@ -110,7 +113,7 @@ enum Scene {
 
     private Stage setUp(long seed) {
         Plot plot = switch (this) {
-            case SEAL_SET_BACK, FORGED_LINK, FORKED_LANES, POWER_CUT, FORGOTTEN_VOTES, STALE_VOTE ->
+            case BACKDATED, SEAL_SET_BACK, FORGED_LINK, FORKED_LANES, POWER_CUT, FORGOTTEN_VOTES, STALE_VOTE ->
                 plot(Map.of(LIAR, List.of()));
             case FALSE_MEMORIES -> plot(Map.of(LIAR, List.of(Lie.FALSE_CLAIMS)));
             case FALSE_WITNESSES -> plot(Map.of(1, List.of()), Scheme.FALSE_AMOUNTS);
@@ -147,6 +150,12 @@ enum Scene {
             }
             case BAD_BLIND -> IntStream.of(20, 20, 20, 20).forEach(stage::listRough);
             case BARS -> bar(stage);
+            case BACKDATED ->
+                stage.without((_, _, message) -> message instanceof CloseMessage, () -> {
+                    Sale sale = stage.listRough(40).sale();
+                    stage.exchange.backdate(sale.closesAtNs() + 11 * SECOND, sale, stage.market.robbed());
+                    stage.run(20_000);
+                });
             case FORKED_LANES -> forkLanes(stage);
             case POWER_CUT -> cutPower(stage);
             case FORGOTTEN_VOTES -> forgetVotes(stage);

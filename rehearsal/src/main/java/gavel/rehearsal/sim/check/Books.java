@@ -1,5 +1,7 @@
 package gavel.rehearsal.sim.check;
 
+import java.util.Collection;
+import java.util.OptionalLong;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -116,9 +118,7 @@ final class Books {
 
     /** Takes a suspension or a revocation. Returns the unsettled auctions in which what it bars now counts for nothing. */
     List<Digest> bar(Instruction instruction, long signedNs) {
-        List<Listed> inTime = unsettled.values().stream()
-                .filter(listed -> signedNs < listed.closeNs() && !closesWithACut.containsValue(listed.closeNs()))
-                .toList();
+        List<Listed> inTime = unsettled.values().stream().filter(listed -> isInTime(listed, signedNs)).toList();
         return switch (instruction) {
             case Instruction.Suspend(String account, var _) -> {
                 suspended.add(account);
@@ -133,6 +133,19 @@ final class Books {
             }
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
         };
+    }
+
+    /** The earliest close among these unsettled auctions at which an order with this date can still void bids. */
+    OptionalLong firstCloseInReach(Collection<Digest> auctions, long signedNs) {
+        return auctions.stream()
+                .map(unsettled::get)
+                .filter(listed -> isInTime(listed, signedNs))
+                .mapToLong(Listed::closeNs)
+                .min();
+    }
+
+    private boolean isInTime(Listed listed, long signedNs) {
+        return signedNs < listed.closeNs() && !closesWithACut.containsValue(listed.closeNs());
     }
 
     /** A suspension is final for an auction, so a new key does not get round it. */

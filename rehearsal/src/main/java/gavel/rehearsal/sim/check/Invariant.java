@@ -55,6 +55,9 @@ public enum Invariant {
     /** A bar reaches just those auctions that it was signed before the close of, and that no cut at that close has come before. */
     BARS_COME_BEFORE_CUTS,
 
+    /** An order voids bids only if a quorum voted for it by 10 s after their close, by the honest voters' clocks. */
+    BARS_ARE_NOT_BACKDATED,
+
     /** Every result, row and rank that an honest validator serves is the naive model's. */
     RESULTS_MATCH_THE_MODEL,
     /** Every honest validator's balances are the naive model's, at every height of the log. */

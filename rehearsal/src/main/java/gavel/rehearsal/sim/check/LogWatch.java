@@ -45,6 +45,10 @@ final class LogWatch {
     private final Books books = new Books();
     private final Map<Long, BlockHeader> committed = new HashMap<>();
     private final Map<Digest, Map<Integer, Vote>> commitVotes = new HashMap<>();
+
+    /** By block and honest validator, the earliest time on its first votes. */
+    private final Map<BlockHeader, Map<Integer, Long>> preparedNs = new HashMap<>();
+
     private final Map<Long, BlockHeader> committable = new HashMap<>();
     private final Map<Digest, Body> bodies = new HashMap<>();
     private final Map<Digest, Outcome> outcomes = new HashMap<>();
@@ -73,10 +77,13 @@ final class LogWatch {
     }
 
     void sent(Machine from, LogMessage message) {
-        if (message instanceof LogMessage.Voted voted
-                && voted.phase() == Phase.COMMIT
-                && !liars.contains(from.peer().validator())) {
-            count(voted);
+        if (message instanceof LogMessage.Voted voted && !liars.contains(from.peer().validator())) {
+            switch (voted.phase()) {
+                case PREPARE -> preparedNs
+                        .computeIfAbsent(voted.header(), _ -> new HashMap<>())
+                        .merge(voted.vote().validator(), voted.vote().timeNs(), Math::min);
+                case COMMIT -> count(voted);
+            }
         }
         Records.find(message, Body.class).forEach(body -> bodies.putIfAbsent(body.digest(), body));
         Records.find(message, Commit.class).forEach(this::learn);
@@ -148,6 +155,7 @@ final class LogWatch {
             case Order order -> {
                 Outcome outcome = header.decision().orElseThrow().outcome();
                 ONE_LOG.require(outcomes.put(order.subject(), outcome) == null, () -> "an order was decided twice");
+                requireVotesInTime(header, order, outcome);
                 apply(order, outcome);
             }
             case Command.Close close ->
@@ -165,6 +173,22 @@ final class LogWatch {
             case Command.AdoptRules adopt -> rules.adopt(header.height(), adopt.edition());
             case Command.PublishProvedBlind _, Command.HoldShard _ -> {}
         }
+    }
+
+    private void requireVotesInTime(BlockHeader header, Order order, Outcome outcome) {
+        List<Digest> voided = switch (outcome) {
+            case Outcome.Barred _, Outcome.Crossed _ -> books.unsettled();
+            case Outcome.Applied _ when order.instruction() instanceof Instruction.WithdrawLots lots -> List.of(lots.auction());
+            default -> List.of();
+        };
+        books.firstCloseInReach(voided, order.issuedNs()).ifPresent(closeNs -> {
+            long inTime = preparedNs.getOrDefault(header, Map.of()).values().stream()
+                    .filter(timeNs -> timeNs <= closeNs + 10 * Agenda.SECOND)
+                    .count();
+            Invariant.BARS_ARE_NOT_BACKDATED.require(
+                    inTime >= cluster.quorum() - liars.size(),
+                    () -> order.instruction() + " voids bids with " + inTime + " honest votes in time");
+        });
     }
 
     private void apply(Order order, Outcome outcome) {
