@@ -269,14 +269,12 @@ class SmallHeapTest {
     }
 
     @Test
-    void soDoesOneMoreListingWhileItIsJudged() {
-        assertHoldsAllItsLotsAndTheNextListing(256 << 20);
-    }
+    void soDoesOneMoreListingWhileItIsJudgedInAnyHeapThatAValidatorStartsWith() {
+        for (long heapBytes = ShardLimits.LEAST_HEAP_BYTES; heapBytes <= 8L << 30; heapBytes += 1 << 20) {
+            long lots = ShardLimits.lotsThatFit(heapBytes, 0) + 2L * Listing.MAX_LOTS_WITH_PRODUCTS;
 
-    @Test
-    @ExpectedToFail(value = "a listing is decoded before its room is judged", withExceptions = AssertionError.class)
-    void alsoInAHeapOf128Mb() {
-        assertHoldsAllItsLotsAndTheNextListing(128 << 20);
+            assertThat(HeapSpace.BYTES_PER_LOT * lots).isLessThan(heapBytes);
+        }
     }
 
     @Test
@@ -493,12 +491,6 @@ class SmallHeapTest {
     }
 
     /** Those that are taken, and the largest listing as a client and as a peer bring it. */
-    private static void assertHoldsAllItsLotsAndTheNextListing(long heapBytes) {
-        long lots = ShardLimits.lotsThatFit(heapBytes, 0) + 2L * Listing.MAX_LOTS_WITH_PRODUCTS;
-
-        assertThat(HeapSpace.BYTES_PER_LOT * lots).isLessThan(heapBytes);
-    }
-
     private Outcome listAgainAfterManyBids(Optional<Long> newCloseNs) {
         Digest large = list(LOTS / 2, Duration.ofHours(1));
         Digest today = list(1, Duration.ofHours(1));

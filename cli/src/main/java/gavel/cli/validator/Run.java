@@ -1,5 +1,6 @@
 package gavel.cli.validator;
 
+import gavel.core.lane.ShardLimits;
 import gavel.cli.Action;
 import gavel.cli.Exit;
 import gavel.node.Node;
@@ -19,6 +20,12 @@ final class Run extends Action {
 
     @Override
     protected Exit run() throws IOException {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (heapBytes < ShardLimits.LEAST_HEAP_BYTES) {
+            throw new IllegalArgumentException(
+                    "a validator needs a heap of %d MB, and this one has %d: raise it with -Xmx in GAVEL_JAVA_OPTS"
+                            .formatted(ShardLimits.LEAST_HEAP_BYTES >> 20, heapBytes >> 20));
+        }
         NodeConfig own = config.read();
         LogQueue.install();
         Node node = Node.start(own);

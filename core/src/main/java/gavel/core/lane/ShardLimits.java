@@ -9,6 +9,9 @@ import gavel.wire.Digest;
 
 /** What dishonest validators and bidders can make a process hold. Every validator must have the same. */
 public final class ShardLimits {
+    /** A listing is decoded before its room is judged. A smaller heap that is full of lots has no room for the largest. */
+    public static final long LEAST_HEAP_BYTES = 256 << 20;
+
     /**
      * Entries in all of a shard's unsettled auctions, with their copies and batches. Each validator's lanes have an equal part, so
      * liars can fill only their own. Withdrawals have room beside it. A machine of the manual's size holds and opens this many.
