@@ -11,7 +11,7 @@ No rule of the ledger changed, but a validator on 4.0.0 still takes such an orde
 
 **Tests.** `InsidersTest.aSuspensionThatIsMadeUpInAnOutageAfterTheCloseVoidsNothing`, and `HeldBarsTest`.
 
-## With a liar's help it is still open
+## With a liar's help it stayed open in 5.0.0
 
 A validator still takes the order from a peer. The first argument was that it must. Suppose that 8 honest validators held an order before the close, so that the exchange was told it will hold, and that 7 of them are now down.
 The 14 that are up must publish, and must log it first, on the word of one. They see the same if that one lies and the order is new.
@@ -44,3 +44,7 @@ That needs no witnesses and no new message. The marked test passed, and so did `
 
 With only a quorum up the liar's order still counted, since one withheld vote then keeps the cut out. That is how an outage ends, so the bug would have stayed where it matters.
 It would also have cost 3 s of the result after an honest order, and most orders that fewer than 8 hold. It was taken out. The witnesses have still not been built.
+
+## The fix
+
+[Validators now give such an order up](../late-orders.md) 10 s after the close, whoever holds it. That drops the promise from which the argument above began.

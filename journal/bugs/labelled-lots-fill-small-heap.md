@@ -17,3 +17,6 @@ A small heap that has more lots than that at its upgrade is short of memory, and
 Such a heap has only 64 MB for work in progress. More would take room from its bids, and was not built.
 
 **Tests.** `SmallHeapTest.asManyLotsAsAreTakenFitWithEveryFieldAtItsLongest` failed before. `alsoInAHeapOf128Mb` is expected to fail.
+
+**Since 6.0.0** `validator run` refuses a heap under 256 MB (`LeastHeapTest`), and the marked test checks the sum for every heap from there to 8 GB.
+The practice clusters of `demo` and `rehearse` start their own processes, and may still give them less.

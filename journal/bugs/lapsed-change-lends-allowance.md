@@ -1,4 +1,4 @@
-# A conditional change that had lapsed let a new bid past the allowance (one case open)
+# A conditional change that had lapsed let a new bid past the allowance
 
 **Found by** an independent model tester with a checker of recorded requests.
 
@@ -12,3 +12,5 @@
 Twice the allowance still bounds it. To call it a new bid would stop a trader at its allowance from lowering a price that does stand, so that was not built.
 
 **Tests.** `CommitsTest.norIsOneOverAConditionalChangeThatHasLapsed`, whose first case failed before. `norIfItHasLapsedForAConditionalWithdrawal` is expected to fail.
+
+**Since 6.0.0** [new listings](../dated-entries.md) take no conditional change. The marked test became `CommitsTest.conditionalChangesOpenNoWayPastTheAllowance`.

@@ -1,4 +1,4 @@
-# One account's marks can delay the result (partly open)
+# One account's marks can delay the result
 
 **Found by** the model that [ran one account to its limits](../full-heaps.md#one-account). 4.0.0 does not have it, since its marks end no bids.
 
@@ -42,3 +42,5 @@ These are one run each, at a load of 116 and 41 at the close. The day that first
 a withdrawal, a sweep, a withdrawal by mark, a member and a commit. The third million took no longer than the first, and its heap stayed level. By reading, a liar's copies also cost their account's first read a page for each 4,096, as its forgeries do. That was not run.
 
 **Tests.** `LotHistoryTest` counts the reads of 30,000 entries, which were 70,996 and are now 30,000. `FloodCostTest.theJobThatJudgesTheCutDoesNotGrowWithOneAccountsMarks` is expected to fail.
+
+**Since 6.0.0** [new listings](../dated-entries.md) judge no marks. The marked test became `FloodCostTest.marksAddNothingToTheJobThatJudgesTheCut`.

@@ -1,4 +1,4 @@
-# Several prices from one outage held the largest deposit (partly open)
+# Several prices from one outage held the largest deposit
 
 **Found by** the model that fixed [lapsed-change-locks-funds.md](lapsed-change-locks-funds.md).
 
@@ -15,3 +15,5 @@ An exact answer needs the lot's history at every late entry. That can be done as
 **Cost.** 8 bytes for each line that has had such a change.
 
 **Tests.** `MarksTest.ofSeveralPricesFromOneOutageOnlyTheLastHolds` and `soDoesOneThatFollowsAnotherChange`. `norDoesABidThatWasWithdrawnAndPlacedAgainInOne` is expected to fail. It has not been run on real processes.
+
+**Since 6.0.0** [new listings](../dated-entries.md) take no conditional change. The marked test became `OutdatedEntriesTest.conditionalChangesHoldNoFunds`.

@@ -1,4 +1,4 @@
-# A plain bid outlives a book, and a program's withdrawal of its lot (open)
+# A plain bid outlives a book, and a program's withdrawal of its lot
 
 It was written down as a limit of 4.0.0. Since [TypeScript dates its bids](bid-with-no-line-outlives-sweeps.md), only a program that seals plain bids itself meets it.
 
@@ -14,3 +14,5 @@ That needs a new state in Java and in TypeScript, and a matching rule for deposi
 **A second reader,** a model, agrees, as long as plain bids are taken. To refuse them in new auctions would end the fault, and stop every program that seals them.
 
 **Tests.** `FormerLimitsTest.aBookEndsAPlainBidThatNoReadHasShown` and `aProgramsWithdrawalOfALotEndsAPlainBid`, both marked.
+
+**Since 6.0.0** [new listings](../dated-entries.md) take no plain bid.

@@ -53,6 +53,7 @@ class LayersTest {
             "protocol.ledger.Command",
             "protocol.tally.Register",
             "protocol.tally.Standings",
+            "rehearsal.sim.cast.Drafting",
             "rehearsal.lies.HandSealer",
             "rehearsal.sim.cast.Drafting");
 

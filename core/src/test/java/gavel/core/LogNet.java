@@ -1,6 +1,5 @@
 package gavel.core;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.host.Peer;
@@ -9,6 +8,7 @@ import gavel.core.host.Timer;
 import gavel.core.log.ControlLog;
 import gavel.core.message.LogMemory;
 import gavel.core.message.LogMessage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

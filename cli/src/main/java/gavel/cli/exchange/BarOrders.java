@@ -114,7 +114,7 @@ final class BarOrders {
                 return result.unknown().isEmpty() ? Exit.OK : Exit.FAILED;
             }
             note("It reaches an auction only if it is signed before the close and finds a quorum within 10 s of it,"
- + " and none that was listed before the upgrade to 4.0.0."
+                    + " and none that was listed before the upgrade to 4.0.0."
                     + " 'gavel exchange cancel' still voids all of an auction's bids until its close entry.");
             return Exit.FAILED;
         }

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.core.host.Timer;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
@@ -8,6 +7,7 @@ import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.UrgentOrder;
+import gavel.core.host.Timer;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Outcome;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package gavel.cli.validator;
 
-import gavel.core.lane.ShardLimits;
 import gavel.cli.Action;
 import gavel.cli.Exit;
+import gavel.core.lane.ShardLimits;
 import gavel.node.Node;
 import gavel.node.NodeConfig;
 import gavel.node.watch.LogQueue;

@@ -23,7 +23,8 @@ class LeastHeapTest {
                 "run",
                 folder.resolve("missing.json").toString()));
 
-        Process validator = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Process validator =
+                new ProcessBuilder(command).redirectErrorStream(true).start();
 
         assertThat(validator.inputReader().readAllAsString()).contains(complaint);
         assertThat(validator.waitFor()).isEqualTo(2);

@@ -75,28 +75,32 @@ class LostQuorumTest {
             Thread.sleep(Math.max(0, Instant.now().until(close.plusSeconds(10)).toMillis()));
             admin.start(config("a"));
 
-            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER)).contains("hydro");
+            assertThat(admin.ok("auction results --wait --auction day" + CLUSTER))
+                    .contains("hydro");
             admin.refused("exchange suspend hydro" + EXCHANGE, 1, "It did NOT reach day");
         }
     }
 
     /** Returns the close. */
     private Instant suspendInAnOutage(Administrator admin, Path folder, int closesInS) throws Exception {
-            start(admin);
-            Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
-            Files.writeString(folder.resolve("money.csv"), "account,amount\nhydro,500\n");
-            Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,10,500\n");
-            admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
-            admin.ok("exchange credit @money.csv --reference first" + EXCHANGE);
-            Instant close = Instant.now().plusSeconds(closesInS);
-            admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE);
-            admin.ok("bid place north 400 --account @hydro" + CLUSTER);
-            admin.stop(config("a"), config("b"));
+        start(admin);
+        Files.writeString(folder.resolve("accounts.csv"), admin.ok("account create hydro --dir @hydro"));
+        Files.writeString(folder.resolve("money.csv"), "account,amount\nhydro,500\n");
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve,deposit\nnorth,10,500\n");
+        admin.ok("exchange enrol @accounts.csv" + EXCHANGE);
+        admin.ok("exchange credit @money.csv --reference first" + EXCHANGE);
+        Instant close = Instant.now().plusSeconds(closesInS);
+        admin.ok("exchange list @lots.csv --name day --close " + close + EXCHANGE);
+        admin.ok("bid place north 400 --account @hydro" + CLUSTER);
+        admin.stop(config("a"), config("b"));
 
-            Administrator.Ran ran = admin.gavel("exchange suspend hydro" + EXCHANGE);
+        Administrator.Ran ran = admin.gavel("exchange suspend hydro" + EXCHANGE);
         assertThat(ran.exit()).isEqualTo(3);
-        assertThat(ran.text()).contains("held by 2 of 4 validators. If a quorum returns in time", "lost for an auction if no quorum has voted for it by 10 s after");
-            return close;
+        assertThat(ran.text())
+                .contains(
+                        "held by 2 of 4 validators. If a quorum returns in time",
+                        "lost for an auction if no quorum has voted for it by 10 s after");
+        return close;
     }
 
     @Test

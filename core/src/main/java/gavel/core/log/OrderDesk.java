@@ -2,7 +2,6 @@ package gavel.core.log;
 
 import gavel.core.host.Host;
 import gavel.core.host.Self;
-import gavel.core.host.Timer;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;

@@ -146,9 +146,10 @@ final class Pool {
     boolean mustWait(Command command) {
         return ledger.mustWait(command)
                 || (command instanceof Order order
-                        && (urgent.mustWait(order) || successorIn(order)
-                                .filter(next -> !self.host().acceptsSuccessor(next.id()))
-                                .isPresent()));
+                        && (urgent.mustWait(order)
+                                || successorIn(order)
+                                        .filter(next -> !self.host().acceptsSuccessor(next.id()))
+                                        .isPresent()));
     }
 
     /** Only what names a successor is judged here, since a large order takes long. */

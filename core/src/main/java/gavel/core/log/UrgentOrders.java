@@ -1,9 +1,9 @@
 package gavel.core.log;
 
-import gavel.core.host.Timer;
 import gavel.core.host.Host;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
+import gavel.core.host.Timer;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
@@ -96,7 +96,9 @@ final class UrgentOrders {
 
     /** Whether an order that voids bids already comes too late for an auction that closes after its date. */
     boolean isPartlyLate(Order order) {
-        return isOverdue(order) || (!(order.instruction() instanceof Instruction.Cancel) && ledger.hasCutAnAuctionAfter(order.issuedNs()));
+        return isOverdue(order)
+                || (!(order.instruction() instanceof Instruction.Cancel)
+                        && ledger.hasCutAnAuctionAfter(order.issuedNs()));
     }
 
     /** Forgets those that are logged, or can no longer take effect. */

@@ -1,8 +1,5 @@
 package gavel.core.log;
 
-import gavel.protocol.log.Body;
-import java.util.Optional;
-import java.time.Duration;
 import static gavel.core.log.Market.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,16 +12,18 @@ import gavel.protocol.ledger.KeyStatus;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
+import gavel.protocol.log.Body;
 import gavel.protocol.log.Phase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A suspension or a revocation that races the cuts, among 7 validators of which 5 make a quorum. */
 class HeldBarsTest {

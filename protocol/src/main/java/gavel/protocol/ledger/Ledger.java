@@ -1,6 +1,5 @@
 package gavel.protocol.ledger;
 
-import java.util.stream.Stream;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +176,8 @@ public final class Ledger {
             case Instruction.Cancel _ -> Stream.empty();
             case Instruction other -> auctions.unsettled().stream().filter(_ -> other.isUrgent());
         };
-        return concerned.anyMatch(auction -> auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
+        return concerned.anyMatch(
+                auction -> auction.listing().closeNs() < timeNs && auctions.isInTime(auction, order.issuedNs()));
     }
 
     /** The one ended auction that stays in memory, so that a process that missed its end can still finish it. */

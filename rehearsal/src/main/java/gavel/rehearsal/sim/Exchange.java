@@ -144,9 +144,11 @@ final class Exchange {
         Order order = sign(
                 sale.closesAtNs() - MS,
                 dice.chance(0.7) ? bar(trader) : new Instruction.WithdrawLots(sale.id(), List.of(0)));
-        agenda.at(atNs, () -> doors.stream()
-                .filter(door -> !witness.isHonest(door))
-                .forEach(liar -> liar.call(validator -> validator.log().submit(order))));
+        agenda.at(
+                atNs,
+                () -> doors.stream()
+                        .filter(door -> !witness.isHonest(door))
+                        .forEach(liar -> liar.call(validator -> validator.log().submit(order))));
         order(atNs + dice.spanNs(1, 3000), order);
     }
 

@@ -1,12 +1,12 @@
 package gavel.rehearsal.sim;
 
-import gavel.core.message.CloseMessage;
 import static gavel.rehearsal.sim.check.Invariant.PROGRESS;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
+import gavel.core.message.CloseMessage;
 import gavel.core.opening.Opening;
 import gavel.protocol.Edition;
 import gavel.rehearsal.sim.cast.Capacity;
@@ -290,7 +290,8 @@ public final class Simulation {
             agenda.at(healingNs, outage::remove);
         });
         for (int left = dice.between(1, 3); left > 0; left--) {
-            exchange.backdate(dice.nextLong(sale.closesAtNs() + 7 * SECOND, healingNs), sale, dice.pick(market.traders()));
+            exchange.backdate(
+                    dice.nextLong(sale.closesAtNs() + 7 * SECOND, healingNs), sale, dice.pick(market.traders()));
         }
     }
 

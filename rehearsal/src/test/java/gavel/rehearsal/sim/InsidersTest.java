@@ -10,7 +10,6 @@ import gavel.protocol.api.Balance;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
-import gavel.protocol.log.OrderReply;
 import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Status;
 import gavel.rehearsal.sim.world.Network;

@@ -1,6 +1,5 @@
 package gavel.rehearsal.sim;
 
-import gavel.rehearsal.sim.cast.Sale;
 import static gavel.rehearsal.sim.world.Agenda.MS;
 import static gavel.rehearsal.sim.world.Agenda.SECOND;
 
@@ -20,6 +19,7 @@ import gavel.protocol.log.Phase;
 import gavel.rehearsal.lies.Lie;
 import gavel.rehearsal.lies.Scheme;
 import gavel.rehearsal.sim.cast.Capacity;
+import gavel.rehearsal.sim.cast.Sale;
 import gavel.rehearsal.sim.cast.Size;
 import gavel.rehearsal.sim.cast.Trader;
 import gavel.rehearsal.sim.check.AuctionWatch;

@@ -1,7 +1,5 @@
 package gavel.rehearsal.sim.check;
 
-import java.util.Collection;
-import java.util.OptionalLong;
 import static gavel.rehearsal.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
 import gavel.crypto.sign.VerifyingKey;
@@ -11,12 +9,14 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -118,7 +118,9 @@ final class Books {
 
     /** Takes a suspension or a revocation. Returns the unsettled auctions in which what it bars now counts for nothing. */
     List<Digest> bar(Instruction instruction, long signedNs) {
-        List<Listed> inTime = unsettled.values().stream().filter(listed -> isInTime(listed, signedNs)).toList();
+        List<Listed> inTime = unsettled.values().stream()
+                .filter(listed -> isInTime(listed, signedNs))
+                .toList();
         return switch (instruction) {
             case Instruction.Suspend(String account, var _) -> {
                 suspended.add(account);

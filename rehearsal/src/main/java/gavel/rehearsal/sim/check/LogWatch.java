@@ -77,11 +77,13 @@ final class LogWatch {
     }
 
     void sent(Machine from, LogMessage message) {
-        if (message instanceof LogMessage.Voted voted && !liars.contains(from.peer().validator())) {
+        if (message instanceof LogMessage.Voted voted
+                && !liars.contains(from.peer().validator())) {
             switch (voted.phase()) {
-                case PREPARE -> preparedNs
-                        .computeIfAbsent(voted.header(), _ -> new HashMap<>())
-                        .merge(voted.vote().validator(), voted.vote().timeNs(), Math::min);
+                case PREPARE ->
+                    preparedNs
+                            .computeIfAbsent(voted.header(), _ -> new HashMap<>())
+                            .merge(voted.vote().validator(), voted.vote().timeNs(), Math::min);
                 case COMMIT -> count(voted);
             }
         }
@@ -178,7 +180,8 @@ final class LogWatch {
     private void requireVotesInTime(BlockHeader header, Order order, Outcome outcome) {
         List<Digest> voided = switch (outcome) {
             case Outcome.Barred _, Outcome.Crossed _ -> books.unsettled();
-            case Outcome.Applied _ when order.instruction() instanceof Instruction.WithdrawLots lots -> List.of(lots.auction());
+            case Outcome.Applied _
+            when order.instruction() instanceof Instruction.WithdrawLots lots -> List.of(lots.auction());
             default -> List.of();
         };
         books.firstCloseInReach(voided, order.issuedNs()).ifPresent(closeNs -> {
