@@ -1,4 +1,4 @@
-# A book that drops a step can cost another its rank in a tie (open)
+# A book that drops a step can cost another its rank in a tie
 
 **Found by** the fixer of [a leak](sealed-unchanged-prices-show.md), as its cost.
 
@@ -10,4 +10,6 @@ a step that was added later, or changed alone, is sure to keep its line if it is
 
 A tally whose ties follow a price across a book's lines would keep both the rank and the secret. Java and TypeScript would have to follow it to show ranks. That was not built.
 
-**Test.** `BlindToAmountsTest.aDroppedStepCostsTheOthersNoRank`, which is marked.
+**Ended by a simpler rule.** Unnamed steps are [numbered in order](../lines-from-the-request.md), and one that moves is a new bid. The book says so, and a reference or a line keeps a step in its place.
+
+**Test.** `TellingTest.aBookSaysWhenAnUnchangedStepRanksAnew`.

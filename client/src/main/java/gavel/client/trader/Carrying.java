@@ -32,12 +32,30 @@ final class Carrying {
                 .filter(_ -> view.lines().findAny().isEmpty()
                         && !planner.consent.kinds().contains(Slip.Kind.UNREAD))
                 .ifPresent(why -> planner.mistake("no bid is known to wait, but " + why));
+        if (hasLeftABookInDoubt()) {
+            planner.mistake(
+                    "a book from this folder was unconfirmed when the listing was cancelled, and the bids that wait are from before it: set your book in the new listing");
+        }
         view.lines()
                 .forEach(line -> line.earlierTop().ifPresent(last -> again(line, last, excepted.contains(line.id()))));
         // The trader may be relying on this command, so it is told of each void bid.
         view.voidLines()
                 .filter(line -> !excepted.contains(line.id()))
                 .forEach(line -> line.earlierBid().ifPresent(bid -> leaveOutVoid(line, bid)));
+    }
+
+    private boolean hasLeftABookInDoubt() {
+        long swept = view.listings().stream()
+                .flatMap(listing -> listing.lines().books().stream())
+                .filter(book -> !view.isVoid(book) && !book.wasRefusedForItself())
+                .mapToLong(book -> book.precedence.revision())
+                .max()
+                .orElse(0);
+        return view.listings().stream()
+                .flatMap(listing -> listing.sets().uncommitted())
+                .flatMap(List::stream)
+                .anyMatch(row ->
+                        row.isOwn() && view.age(row) > 0 && row.precedence.revision() > swept && !view.isVoid(row));
     }
 
     private Set<LineId> excepted(List<BidName> names) {

@@ -21,6 +21,9 @@ final class Finder {
     /** So that many rows that name only a lot take linear time. */
     private final Map<Map.Entry<String, Boolean>, List<Word>> onLots = new HashMap<>();
 
+    /** Each looks through all slots, so a long file gets only a few. */
+    private int hintsLeft = 10;
+
     Finder(View view) {
         this.view = view;
     }
@@ -132,8 +135,9 @@ final class Finder {
     }
 
     private String bySlot(String start) {
+        Collection<Word> known = hintsLeft-- > 0 ? withSlot(start) : List.of();
         return "a slot names no bid: name it by its lot and --line"
-                + withSlot(start).stream()
+                + known.stream()
                         .findFirst()
                         .map(word -> ", as in '%s --line %s'".formatted(word.id.lot(), word.id.line()))
                         .orElse("");

@@ -295,7 +295,11 @@ final class LineView {
 
     /** Whether it is sure to have failed. One that a cancellation cut off may be on validators' disks, and be placed again. */
     private boolean isOut(Word word) {
-        return view.counts(word) ? word.hasFailed() && !word.wasCutOff() : word.wasRefusedForItself();
+        if (view.counts(word)) {
+            return word.hasFailed() && !word.wasCutOff();
+        }
+        // A void withdrawal is refused when it is sent again, though it may have counted.
+        return word.wasRefusedForItself() && !(word.isWithdrawal() && word.isVoided());
     }
 
     private boolean isPending(Word word) {

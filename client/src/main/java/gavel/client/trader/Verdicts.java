@@ -119,7 +119,11 @@ final class Verdicts {
 
     private Optional<OwnBid> bid(Step step, LineView line, Optional<Word> own, Verdict verdict) {
         if (step.action() == Action.WITHDRAW) {
-            return line.bid().or(step::from);
+            return line.bid()
+                    .or(() -> step.from()
+                            .map(from -> view.voidLine(line.id())
+                                    .flatMap(LineView::bid)
+                                    .orElse(from)));
         } else if (verdict == Verdict.DONE) {
             return line.firm().map(line::bid);
         }

@@ -442,6 +442,16 @@ class TwoMachinesTest {
     }
 
     @Test
+    void andIfThatBookWasUnconfirmedAtTheCancellation() {
+        main.send(place("north", 100));
+        main.send(Way.HELD, PaperAuction.book(wish("south", 50, "")));
+        auction.postpone();
+        assertThat(main.mistakes(again())).singleElement().asString().contains("set your book in the new listing");
+        main.send(PaperAuction.book(wish("south", 50, "")));
+        assertThat(main.send(again())).isEmpty();
+    }
+
+    @Test
     void noOtherCommandSendsAnUnconfirmedChange() {
         main.send(place(wish("north", 100, ""), wish("south", 100, "")));
         main.send(Way.UNSENT, withdraw("north"));

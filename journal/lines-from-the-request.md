@@ -1,0 +1,87 @@
+# Lines from the request
+
+**Decision.** A row's line follows from the request alone: its `line`, or else a keyed hash of its reference on a lot that is sold by the megawatt, or else its position among the lot's rows.
+A check can stop a whole command and never alters it. No change names a bid by its slot or its amount, and only `bid again` takes anything from another listing.
+
+## The problem
+
+In 4.0.0 and 5.0.0 a bid was known by its lot, amount and reference, and the client chose its line from what the folder had seen. Two machines that had seen different things chose differently.
+Marks, guards, conditional entries and withdrawals by mark were added to join the results again, and each had cases of its own. After three rounds of that, model testers and the oracle still found these:
+
+| what went wrong | the guess behind it |
+| --- | --- |
+| A late bid stood beside its correction in a listing from before marks. | A sole bid took line 1, and a further one a hash of its words. |
+| The same words stood twice, once with a line and once without. | Words named a bid, and so did lines. |
+| An unnamed step lost its rank when a book dropped another, unannounced. | Steps were matched by price as far as that showed nothing. |
+| A withdrawal by slot ended another bid that was on its way. | A slot names an entry, and the client guessed its bid. |
+| Seven liars could see which amounts recurred. | A further line and an unnamed mark hashed the amount. |
+| A change between two listings stayed in its folder, and `bid place` sent a stored withdrawal. | A line was one history over all listings, which every command tried to finish. |
+| A withdrawal from the wrong lot counted as one withdrawn. | A receipt was taken for a bid. |
+| A book that changed 6.00 to 7.00 called the row unchanged. | It was sealed twice, and the second plan saw the first's rows. |
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| More cases | It is the design of f29b217f, with 5,548 lines for planning and showing. |
+| Compare-and-swap on each line | Argued only. It needs one order for a line, and lanes have none before the close. |
+| One value for a lot's whole curve | Argued only. It is the smallest model, but needs new rules in the tally, admission and the audit. |
+| A named line on whole lots too | Argued only. A held 190 under one reference would stand beside its correction to 50 under another, and the higher wins. |
+| Refuse every unnamed step | It would end the loss of rank, but breaks documented files. A book now says when a step ranks anew. |
+| The request decides | Chosen. It adds no rule to the tally, so it works in listings of every edition. |
+
+`Rows` gives the lines, and has no view of the bids. `Placing`, `Changing`, `Booking` and `Carrying` then only add a step or a mistake for each row.
+
+## What the rules left open
+
+| question | answer | why |
+| --- | --- | --- |
+| Does a row with no reference match a bid that has one? | Yes, both to stand already and to be stale. | A list from another machine lacks the texts. If only the first held, that file would bring a withdrawn bid back. |
+| Does a withdrawal carry its bid's mark? | No. | In a listing of 5.0.0 it would end bids on other lines. The line's earlier entries have the label. |
+| Is a repeated withdrawal sealed again? | Yes. | It must override a new amount that is on its way. |
+| What of an entry that a cancellation turned away? | It is its folder's last word for `bid again`. | It may be on validators' disks, where other machines would take it for that. |
+| How does a command with no read say what it changed? | It is planned a second time, on the later view cut off below its own date (`View.before`). Only those steps are reported. | A second way to count would be a second set of rules. |
+| What does a preview pin? | Every line that the request sets, and the whole request stops. | 5.0.0 left out single rows, and had to tell a new amount from a new bid without looking at amounts. |
+
+## What 5.0.0 left
+
+A listing of 5.0.0 keeps its rules, so `LineIndex` still asks `LotHistory` wherever a mark or a condition can act. Its bids are simply bids on some line.
+The file that placed them would now give other lines. While they stand, the checks for a bid beside and for a reference on another line stop it.
+Once they are withdrawn, neither does. So in such listings, and among void bids, a row with no `line` is stale if any line of its lot had it and lost it.
+
+`EarlierBidsTest` makes 60 histories of 7 entries in every old form, and compares lists and changes with the tally. With the call of `LotHistory` switched off, 74 of its 244 cases fail.
+
+## Wrong guesses
+
+The first version passed 138 of the 147 written histories, and the oracle and those found these in it:
+
+| fault | cause |
+| --- | --- |
+| A void bid that was withdrawn in the new listing came back with the morning's file, and so did one that the folder had no key to read. | Void lines were judged apart from what was given later. |
+| A reference stood twice when another machine's book was committed after a single bid. | The checks looked only at lines, and a book's rows are on none until its commit. They now count as bids beside. |
+| A row was said to stand, or was copied, while the folder's own book might yet end it. | Only a book's rows were looked at, and not its sweep. |
+| The list hid the void bids of a lot that the exchange had withdrawn. | Any book counted as later than them, even the one that had placed them. |
+| A void step stayed in the list after it was placed anew. | Another key gives a reference another line. |
+| `bid again` dropped its folder's unconfirmed change if another machine had copied the amount before it. | It copied only onto lines with no entry. A copy is no instruction, so an older one now gives way. |
+| `bid again` copied the bids from before a book that was unconfirmed at the cancellation. | That book was on no line. It now stops the command. |
+
+## What it costs
+
+- Adding or dropping an unnamed step moves the later ones, which then rank anew.
+- On a whole lot a reference is only a label. If a book that no read shows has it on line 2, and another machine places it on line 1, both stand.
+- A file stops whole for one stale row, where 5.0.0 passed over that row.
+
+## Size
+
+The design expected the package to end under 7,000 lines. It did not.
+
+| | f29b217f | afterwards |
+| --- | --- | --- |
+| the classes that plan and show | 5,548 | about 4,230 |
+| of those, `Planner`, `Placing`, `Booking`, `Changing`, `Carrying`, `Finder` and their helpers | 2,346 | about 1,480 |
+| all of `client.trader` | 12,755 | about 9,950 |
+| the same without imports, comments and empty lines | 9,078 | about 6,900 |
+
+The estimate counted whole classes by the features that they mention, but most of each served what stays. What is left of this half is the public records and their file layouts (800 lines),
+a line's state with entries in doubt, void bids and cancelled listings (1,100), the old listings' marks and conditions within that (200), sets and funds (450), and verdicts (270).
+Each has tests of its own, so it can go only with a feature.
