@@ -86,11 +86,11 @@ side_by_side() {
 }
 
 run_parts() {
-  local name began outcome
+  local name outcome took TIMEFORMAT='%0R s, with %0U s of CPU'
   for name; do
-    began=$SECONDS outcome=passed
-    (part) >"$logs/$name.log" 2>&1 </dev/null || outcome=FAILED
-    printf '%-15s %s after %d s\n' "$name" "$outcome" $((SECONDS - began)) | tee "$logs/$name.outcome"
+    outcome=passed
+    took=$({ time (part) >"$logs/$name.log" 2>&1 </dev/null; } 2>&1) || outcome=FAILED
+    printf '%-15s %s after %s\n' "$name" "$outcome" "$took" | tee "$logs/$name.outcome"
   done
 }
 

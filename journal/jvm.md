@@ -100,3 +100,6 @@ compiler first, and on the quick compiler too.
 `--add-modules=jdk.incubator.vector` prints a warning on every command, and no flag turns it off. Filtering standard error
 would break progress bars. `Jvm.loadVectorApi` loads the module through an internal JDK call instead. If a later JDK removes
 that call, the error names the flag to add.
+
+A review asked whether a warning is reason enough for an internal call. It is not the only reason. With the ahead-of-time cache, on a busy
+machine, `bid list` took 0.81 to 1.13 s as it is, and 1.46 to 1.57 s with `--add-modules` (ten runs each, in two alternating groups). So the call stays.

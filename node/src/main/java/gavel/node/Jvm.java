@@ -37,7 +37,7 @@ public final class Jvm {
 
     /**
      * Loads the Vector API. Every main method calls this first. The usual way, --add-modules, prints a warning that no
-     * flag turns off. On a runtime that lacks it, the arithmetic is the same but slower.
+     * flag turns off, and nearly doubles the time of a short command. On a runtime that lacks it, the arithmetic is the same but slower.
      */
     public static void loadVectorApi() {
         if (ModuleLayer.boot().findModule(VECTOR_MODULE).isPresent()) {
