@@ -89,9 +89,13 @@ run_parts() {
   local name outcome took TIMEFORMAT='%0R s, with %0U s of CPU'
   for name; do
     outcome=passed
-    took=$({ time (part) >"$logs/$name.log" 2>&1 </dev/null; } 2>&1) || outcome=FAILED
+    took=$({ time logged_part; } 2>&1) || outcome=FAILED
     printf '%-15s %s after %s\n' "$name" "$outcome" "$took" | tee "$logs/$name.outcome"
   done
+}
+
+logged_part() {
+  (part) >"$logs/$name.log" 2>&1 </dev/null
 }
 
 report() {

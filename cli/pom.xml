@@ -119,7 +119,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
         <configuration>
           <argLine>${jvm.flags}</argLine>
         </configuration>

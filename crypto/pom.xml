@@ -63,6 +63,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- FieldTest runs both vector fields, as no program does. In such a JVM the vector code may never become warm. -->
+          <reuseForks>false</reuseForks>
+        </configuration>
         <executions>
           <execution>
             <!-- The default run has the machine's widest vectors; this one has AVX2's. -->
