@@ -51,7 +51,7 @@ Afterwards it reads only its own lots, the last book and what is dated since, wh
 
 A request that is over 5 s old, or has slept or lain in a socket, always reads first, since its date may be later than another machine's later instruction.
 
-One special case remains. If the folder alone stops an unread book, the command reads everything to give the true reason. Should the book pass then, it still stops and asks to be given again. Sending it late would show validators that its amounts had passed a bound.
+One special case remains. If the folder alone finds too little funds for an unread book, the command reads everything to see whether that is so. Should the book pass then, it still stops and asks to be given again. Sending it late would show validators that its amounts had passed a bound.
 
 ## What earlier releases stored
 

@@ -113,8 +113,27 @@ class WaitingForAQuorumTest {
         assertThat(standing()).isEmpty();
     }
 
-    @Test
-    void aCallerThatHasLeftGetsNothingStored() throws IOException {
+    /** With lower amounts it might have gone at once, so to send it after the read would tell validators of them. */
+@Test
+void aBookThatOnlyAStaleFolderStopsIsNotSentLate() throws IOException {
+  Player rich = new Player(venue, "rich", 3_000_000, player.close());
+  String side = rich.listSide();
+  Path other = rich.bareKey(rich.home);
+  venue.ok("bid", "place", "west", "10", "--deposit", "2999900", "--auction", side, "--account", rich.home);
+  for (String rows : List.of("west,70\n".repeat(4_500), "")) {
+     venue.ok("bid", "set", venue.file("lot,amount\n" + rows), "--auction", side, "--account", other);
+  }
+  String set = "bid set " + venue.file("lot,amount\nnorth,50");
+
+  var stopped = rich.run(rich.home, set);
+
+  assertThat(stopped.err()).contains("nothing was sent", "give it again");
+  assertThat(stopped.exit()).isOne();
+  assertThat(rich.run(rich.home, set).exit()).as(rich::story).isZero();
+}
+
+@Test
+void aCallerThatHasLeftGetsNothingStored() throws IOException {
         Moment given = Moment.now();
         byte[] before = Files.readAllBytes(outbox);
         Caller gone = new Caller() {

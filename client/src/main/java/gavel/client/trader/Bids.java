@@ -277,7 +277,7 @@ public final class Bids {
                                     .flatMap(store -> store.outageEntries().unsent()))
                     .toList();
             Caveats caveats = auction.caveats(view, reading, outageAlerts(view), notes)
-                    .orInDoubt(pendingBook(awaitingACommit))
+                    .orInDoubt(pendingBook(view))
                     .orInDoubt(unshownWithdrawal(view, bids));
             return new Statement(view.auction(), bids, view.earlier(), auction.exposure(view), caveats);
         });
@@ -309,12 +309,12 @@ public final class Bids {
                 : view.line(word.id).top().filter(word::saysTheSame).isPresent();
     }
 
-    private Optional<String> pendingBook(Set<String> awaitingACommit) {
+    private Optional<String> pendingBook(View view) {
         if (trader.booksUnderWay.contains(auction.id)) {
             return Optional.of("a book is being set");
         }
         return Optional.of("a book from this folder may yet count: set a book to settle that")
-                .filter(_ -> !awaitingACommit.isEmpty());
+                .filter(_ -> view.pendingBooks().anyMatch(Word::isOwn));
     }
 
     /** The bid that such a one is to end may be on its way from another machine. */

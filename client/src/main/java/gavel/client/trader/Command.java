@@ -226,19 +226,19 @@ final class Command {
     }
 
     /**
-     * What the folder alone finds wrong may no longer be so. The request stops all the same, since sending it only now would show
+     * Funds that the folder takes for held may be free by now. The request stops all the same, since sending it only now would show
      * validators that its amounts pass a bound.
      */
     private RuntimeException stopped(Caller caller, Stored stored) {
         Planner.Planned planned = stored.planned();
-        if (!stored.timing().read()) {
+        if (!stored.timing().read() && planned.lacksOnlyFunds()) {
             Reading reading = readWhole();
             require(reading);
             planned = auction.trader.stores.look(() -> plan(reading, timing(caller, reading, times())));
         }
         var _ = auction.trader.stores.flush();
         return planned.isClean()
-                ? refusal("the folder was out of date, and what it knew did not allow this. It does now: give it again")
+                ? refusal("the folder was out of date, and knew of too little free funds. There are enough now: give it again")
                 : new NothingSent(planned.mistakes(), planned.unallowed());
     }
 

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Line;
 import gavel.client.ClusterException;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
@@ -80,11 +81,18 @@ final class OwnAuction {
                     || words.mayHaveChosenLines()
                     || Rows.numbered(words.terms().orElseThrow(), wishes).stream()
                             .anyMatch(wish ->
-                                    listing.mayHaveLeftOut(wish, references.marks(wish.lot(), wish.reference())));
+                                    listing.mayHaveLeftOut(wish, lines(wish), references.marks(wish.lot(), wish.reference())));
         });
     }
 
-    private boolean recall(Predicate<Stores.Store> isNeeded) {
+    /** Until the read it is not known which key the listing takes. */
+private List<Line> lines(Wish numbered) {
+  return numbered.line().isEmpty()
+    ? trader.keys.all().stream().map(key -> new KeySecrets(key, id).namedLine(terms().listing().name(), numbered.lot(), numbered.reference())).toList()
+    : List.of(Line.parse(numbered.line()));
+}
+
+private boolean recall(Predicate<Stores.Store> isNeeded) {
         return trader.stores.look(() -> {
             List<Stores.Store> lacking = trader.catalogue.lineage(id).stream()
                     .map(listing -> trader.stores.of(listing.id()))

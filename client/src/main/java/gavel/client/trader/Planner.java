@@ -36,6 +36,7 @@ final class Planner {
      * @param expected for some lots, the only lines beside the steps' that the trader expects to have a bid
      * @param together whether the drafts are one set
      * @param spends whether they may need more of the funds
+     * @param lacksOnlyFunds whether nothing else stops it
      * @param stepsIn the steps, given a view from after the sending. They differ only if the plan had no read
      */
     record Planned(
@@ -46,8 +47,7 @@ final class Planner {
             List<Word> resends,
             Map<String, Set<Line>> expected,
             boolean together,
-            boolean spends,
-            Optional<Money> exposure,
+            boolean spends, boolean lacksOnlyFunds, Optional<Money> exposure,
             Function<View, List<Step>> stepsIn) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
@@ -67,6 +67,7 @@ final class Planner {
     private final Map<String, Set<Line>> expected = new HashMap<>();
     private final Set<String> lotsChangedSince = new HashSet<>();
     private boolean spends;
+private boolean lacksOnlyFunds;
     private Optional<Money> exposure = Optional.empty();
 
     private Planner(Setting setting, Request request, Consent consent) {
@@ -232,7 +233,9 @@ final class Planner {
                 : held.rise(drafts, false);
         spends = rise.signum() > 0;
         Funds funds = isBook ? setting.funds().forABookIn(view.present()) : setting.funds();
-        funds.lack(rise, hasLimit).ifPresent(this::mistake);
+        Optional<String> lack = funds.lack(rise, hasLimit);
+lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
+lack.ifPresent(this::mistake);
         setting.unreadExposure()
                 .filter(_ -> spends)
                 .map(why -> Slip.about(Slip.Kind.UNREAD, "exposure", why))
@@ -257,8 +260,7 @@ final class Planner {
                 resends,
                 expected,
                 request instanceof Request.Book,
-                spends,
-                exposure,
+                spends, lacksOnlyFunds && unallowed.isEmpty(), exposure,
                 this::stepsIn);
     }
 

@@ -64,12 +64,12 @@ final class Shortcut {
     /**
      * Validators can time a recall, so an equal amount must not be enough.
      *
-     * @param wish with its line, unless its reference decides that
+     * @param lines those that it can have
      * @param names the marks that its reference can have
      */
-    boolean mayHaveLeftOut(Wish wish, Set<Long> names) {
+    boolean mayHaveLeftOut(Wish wish, List<Line> lines, Set<Long> names) {
         long words = hash(wish.lot(), wish.ask());
-        return (wish.line().isEmpty() || said.has(with(words, Line.parse(wish.line()))))
+        return lines.stream().anyMatch(line -> said.has(with(words, line)))
                 && (wish.reference().isEmpty() || names.stream().anyMatch(name -> said.has(with(words, name))));
     }
 

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Line;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OutageEntries;
 import gavel.wire.Digest;
@@ -153,8 +154,8 @@ final class Stores {
         }
 
         /** Whether only a {@link #recall} can tell that the bid is not stale. Only inside a look. */
-        boolean mayHaveLeftOut(Wish wish, Set<Long> names) {
-            return shortcut.mayHaveLeftOut(wish, names);
+        boolean mayHaveLeftOut(Wish wish, List<Line> lines, Set<Long> names) {
+            return shortcut.mayHaveLeftOut(wish, lines, names);
         }
 
         /** Lets the next process begin at this book, which has its receipt. Only inside a look, after a {@link #flush}. Returns whether that was worth it. */

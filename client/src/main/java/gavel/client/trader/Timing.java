@@ -27,7 +27,9 @@ final class Timing {
     /** Validators' clocks differ a little, and an earlier word must not pass for a later one. */
     static final Duration LEEWAY = Duration.ofMillis(100);
 
-    private final Moment given;
+    private static final Duration SAME_STOPWATCH = Duration.ofMinutes(2);
+
+private final Moment given;
     private final Duration heldUp;
     private final Moment now;
     private final boolean read;
@@ -103,11 +105,9 @@ final class Timing {
 
     private Order order(Word word) {
         Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
-        // If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
-        if (given.until(other).isPositive()
-                && !other.until(now).isNegative()
-                && (given.runsTo(other) || other.runsTo(now))) {
-            return Order.LATER;
+        boolean isSince = given.until(other).isPositive() && !other.until(now).isNegative();
+// If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
+if (isSince && (given.runsTo(other) || other.runsTo(now))) { return Order.LATER;
         } else if (other.runsTo(given)) {
             return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0
                     ? Order.EARLIER
@@ -117,8 +117,16 @@ final class Timing {
         if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {
             return Order.EARLIER;
         }
-        return revision > revision().value() ? Order.LATER : Order.UNKNOWN;
-    }
+        if (revision > revision().value()) { return Order.LATER; }
+return !isSince && wasStoredBefore(other) ? Order.EARLIER : Order.UNKNOWN;
+}
+
+/** A restart leaves the wall clock to tell, and a setting of that leaves the stopwatch. Another machine's is seldom so near. */
+private boolean wasStoredBefore(Moment other) {
+  Duration ago = other.until(given);
+  return !other.equals(Moment.UNKNOWN) && heldUp.compareTo(LEEWAY) < 0
+     && (other.wallNs() < given.wallNs() || (ago.isPositive() && ago.compareTo(SAME_STOPWATCH) < 0));
+}
 
     /** After a long wait, a read from before the request tells its start best. A folder has many, so they come last. */
     private boolean isBeforeTheStart(long revision) {
