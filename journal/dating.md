@@ -1,5 +1,7 @@
 # Dating an instruction that has no read
 
+Since 6.0.0 [nothing is stored without the time](no-instruction-without-the-time.md). This entry has the design that lost.
+
 ## The problem
 
 An entry's revision says when it was given, and not which bid it means. A sender whose read was slow had to choose. With its true date, a change

@@ -66,3 +66,18 @@ Either gives an alert while it is not what stands, until the folder gives anothe
 
 - A machine that restarts in an outage must be given its change again.
 - A replacement whose read is slow in the last second misses the close, where it used to go unread.
+
+## What is left of the size
+
+`client.trader` had 12,755 lines. The design expected about 7,000 afterwards, from a count of the features that each class mentions. That guess was wrong: it has about 9,900, and `client.legacy` gained 130.
+A second pass for mechanisms that the new rules no longer need found one: the search for how far a conditional change reaches below a book.
+A listing with such a change, or with a plain bid, now reads its earlier books whole. The rest of the running half is:
+
+| job | lines | why it stays |
+| --- | --- | --- |
+| One request: `Command`, `Delivery`, `Committing`, `Timing`, `Sender`, `Sealing` | 1,080 | It is the rules above. |
+| Reading: `Survey`, `Rounds`, `ListingRead` | 560 | Funds span all open auctions. |
+| The folder: `Stores`, `Journal`, `Fact`, `Catalogue`, `FolderLock`, `Turns`, `Unsealed`, `Words` | 1,520 | Processes share it, and every release's folder must open. |
+| The public face: `Trader`, `Bids`, `OwnAuction`, `Award`, `Means`, `Proofs`, `AccountFolder`, `Keys` | 1,210 | Programs call it. |
+| Long histories: `Skipping`, `NarrowRead`, `Shortcut`, `SweptBooks` | 380 | The first two spare a standby the download of swept books and of single entries. The others spare a folder its own earlier books, at a start and in memory. |
+| `FalseLinks`, `StoppedEmptyBooks` | 150 | Without them a list can be false, and a full shard can keep an account's bids standing. |

@@ -248,7 +248,7 @@ class MegawattBidsTest {
         gives(0, "bid set " + venue.file(rows + "hour,5,1,,"));
 
         assertThat(Stream.of("6,1,gone,1", "6,1,,", "7,1,,2")).allMatch(this::readsEarlierBooksFor);
-        assertThat(Stream.of("6,1,gone,", "6,1,other,", "6,1,other,1",  "7,1,,", "7,1,,3", "8,1,,"))
+        assertThat(Stream.of("6,1,gone,", "6,1,other,", "6,1,other,1", "7,1,,", "7,1,,3", "8,1,,"))
                 .noneMatch(this::readsEarlierBooksFor);
     }
 

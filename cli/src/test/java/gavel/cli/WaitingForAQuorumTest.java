@@ -28,8 +28,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,30 +41,23 @@ class WaitingForAQuorumTest {
             new Request.Replace(List.of(new Repricing(BidName.of("north"), new Money(5_000), Optional.empty())));
     private static final Request WITHDRAW = new Request.Withdraw(List.of(BidName.of("north")));
 
-    private static Venue venue;
-    private static int accounts;
+    private final Venue venue;
 
-    private final Player player = new Player(
-            venue,
-            "hydro-" + ++accounts,
-            10_000,
-            Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+    private final Player player;
     private final Bids bids;
     private final Path outbox;
 
-    WaitingForAQuorumTest() {
+    WaitingForAQuorumTest(@TempDir Path folder) throws Exception {
+        venue = new Venue(folder);
+        player = new Player(
+                venue, "hydro", 10_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
         player.run(player.home, "bid place north 100");
         bids = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
         outbox = player.home.resolve(Path.of("auctions", player.auction().id().toString(), "outbox"));
     }
 
-    @BeforeAll
-    static void start(@TempDir Path folder) throws Exception {
-        venue = new Venue(folder);
-    }
-
-    @AfterAll
-    static void stop() {
+    @AfterEach
+    void stop() {
         venue.close();
     }
 
@@ -114,26 +106,26 @@ class WaitingForAQuorumTest {
     }
 
     /** With lower amounts it might have gone at once, so to send it after the read would tell validators of them. */
-@Test
-void aBookThatOnlyAStaleFolderStopsIsNotSentLate() throws IOException {
-  Player rich = new Player(venue, "rich", 3_000_000, player.close());
-  String side = rich.listSide();
-  Path other = rich.bareKey(rich.home);
-  venue.ok("bid", "place", "west", "10", "--deposit", "2999900", "--auction", side, "--account", rich.home);
-  for (String rows : List.of("west,70\n".repeat(4_500), "")) {
-     venue.ok("bid", "set", venue.file("lot,amount\n" + rows), "--auction", side, "--account", other);
-  }
-  String set = "bid set " + venue.file("lot,amount\nnorth,50");
+    @Test
+    void aBookThatOnlyAStaleFolderStopsIsNotSentLate() throws IOException {
+        Player rich = new Player(venue, "rich", 3_000_000, player.close());
+        String side = rich.listSide();
+        Path other = rich.bareKey(rich.home);
+        venue.ok("bid", "place", "west", "10", "--deposit", "2999900", "--auction", side, "--account", rich.home);
+        for (String rows : List.of("west,70\n".repeat(4_500), "")) {
+            venue.ok("bid", "set", venue.file("lot,amount\n" + rows), "--auction", side, "--account", other);
+        }
+        String set = "bid set " + venue.file("lot,amount\nnorth,50");
 
-  var stopped = rich.run(rich.home, set);
+        var stopped = rich.run(rich.home, set);
 
-  assertThat(stopped.err()).contains("nothing was sent", "give it again");
-  assertThat(stopped.exit()).isOne();
-  assertThat(rich.run(rich.home, set).exit()).as(rich::story).isZero();
-}
+        assertThat(stopped.err()).contains("nothing was sent", "give it again");
+        assertThat(stopped.exit()).isOne();
+        assertThat(rich.run(rich.home, set).exit()).as(rich::story).isZero();
+    }
 
-@Test
-void aCallerThatHasLeftGetsNothingStored() throws IOException {
+    @Test
+    void aCallerThatHasLeftGetsNothingStored() throws IOException {
         Moment given = Moment.now();
         byte[] before = Files.readAllBytes(outbox);
         Caller gone = new Caller() {
@@ -174,6 +166,18 @@ void aCallerThatHasLeftGetsNothingStored() throws IOException {
         assertThat(standing()).isEmpty();
         assertThat(player.run(player.home, "bid again").exit()).isZero();
         assertThat(standing()).containsExactly("north 100");
+    }
+
+    @Test
+    void aListOfASecondCancelledListingShowsThatItsCopyDoesNotCompete() {
+        player.postpone(Player.LOTS);
+        player.run(player.home, "bid again");
+        venue.ok("exchange", "cancel", player.auction().id(), "--reason", "Fog");
+
+        var list = player.run(player.home, "bid list --json");
+
+        assertThat(Player.listed(list, "state", "excluded")).containsExactly("north 100");
+        assertThat(list.exit()).isOne();
     }
 
     private static Caller givenNow() {

@@ -238,7 +238,8 @@ final class Command {
         }
         var _ = auction.trader.stores.flush();
         return planned.isClean()
-                ? refusal("the folder was out of date, and knew of too little free funds. There are enough now: give it again")
+                ? refusal(
+                        "the folder was out of date, and knew of too little free funds. There are enough now: give it again")
                 : new NothingSent(planned.mistakes(), planned.unallowed());
     }
 

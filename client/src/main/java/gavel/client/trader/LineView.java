@@ -119,9 +119,9 @@ final class LineView {
         return earlierTop().filter(word -> !word.isWithdrawal());
     }
 
-    /** That bid, unless something is known to have taken its place. */
+    /** That bid, unless something is known to have taken its place, or the present listing is cancelled too. */
     Optional<Word> waitingBid() {
-        return earlierBid().filter(_ -> firm.isEmpty());
+        return earlierBid().filter(_ -> firm.isEmpty() && view.auction().stage() != Stage.CANCELLED);
     }
 
     /** The bid that may stand, or else the one that waits. */

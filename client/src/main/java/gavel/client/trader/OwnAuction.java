@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Line;
 import gavel.client.ClusterException;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
@@ -8,6 +7,7 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.KeySecrets;
+import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,19 +80,22 @@ final class OwnAuction {
             return !listing.equals(store)
                     || words.mayHaveChosenLines()
                     || Rows.numbered(words.terms().orElseThrow(), wishes).stream()
-                            .anyMatch(wish ->
-                                    listing.mayHaveLeftOut(wish, lines(wish), references.marks(wish.lot(), wish.reference())));
+                            .anyMatch(wish -> listing.mayHaveLeftOut(
+                                    wish, lines(wish), references.marks(wish.lot(), wish.reference())));
         });
     }
 
     /** Until the read it is not known which key the listing takes. */
-private List<Line> lines(Wish numbered) {
-  return numbered.line().isEmpty()
-    ? trader.keys.all().stream().map(key -> new KeySecrets(key, id).namedLine(terms().listing().name(), numbered.lot(), numbered.reference())).toList()
-    : List.of(Line.parse(numbered.line()));
-}
+    private List<Line> lines(Wish numbered) {
+        return numbered.line().isEmpty()
+                ? trader.keys.all().stream()
+                        .map(key -> new KeySecrets(key, id)
+                                .namedLine(terms().listing().name(), numbered.lot(), numbered.reference()))
+                        .toList()
+                : List.of(Line.parse(numbered.line()));
+    }
 
-private boolean recall(Predicate<Stores.Store> isNeeded) {
+    private boolean recall(Predicate<Stores.Store> isNeeded) {
         return trader.stores.look(() -> {
             List<Stores.Store> lacking = trader.catalogue.lineage(id).stream()
                     .map(listing -> trader.stores.of(listing.id()))

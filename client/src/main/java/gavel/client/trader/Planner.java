@@ -47,7 +47,9 @@ final class Planner {
             List<Word> resends,
             Map<String, Set<Line>> expected,
             boolean together,
-            boolean spends, boolean lacksOnlyFunds, Optional<Money> exposure,
+            boolean spends,
+            boolean lacksOnlyFunds,
+            Optional<Money> exposure,
             Function<View, List<Step>> stepsIn) {
         boolean isClean() {
             return mistakes.isEmpty() && unallowed.isEmpty();
@@ -67,7 +69,7 @@ final class Planner {
     private final Map<String, Set<Line>> expected = new HashMap<>();
     private final Set<String> lotsChangedSince = new HashSet<>();
     private boolean spends;
-private boolean lacksOnlyFunds;
+    private boolean lacksOnlyFunds;
     private Optional<Money> exposure = Optional.empty();
 
     private Planner(Setting setting, Request request, Consent consent) {
@@ -234,8 +236,8 @@ private boolean lacksOnlyFunds;
         spends = rise.signum() > 0;
         Funds funds = isBook ? setting.funds().forABookIn(view.present()) : setting.funds();
         Optional<String> lack = funds.lack(rise, hasLimit);
-lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
-lack.ifPresent(this::mistake);
+        lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
+        lack.ifPresent(this::mistake);
         setting.unreadExposure()
                 .filter(_ -> spends)
                 .map(why -> Slip.about(Slip.Kind.UNREAD, "exposure", why))
@@ -260,7 +262,9 @@ lack.ifPresent(this::mistake);
                 resends,
                 expected,
                 request instanceof Request.Book,
-                spends, lacksOnlyFunds && unallowed.isEmpty(), exposure,
+                spends,
+                lacksOnlyFunds && unallowed.isEmpty(),
+                exposure,
                 this::stepsIn);
     }
 

@@ -1,8 +1,8 @@
 package gavel.client.trader;
 
-import gavel.protocol.bid.Line;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OutageEntries;
+import gavel.protocol.bid.Line;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.io.UncheckedIOException;

@@ -29,7 +29,7 @@ final class Timing {
 
     private static final Duration SAME_STOPWATCH = Duration.ofMinutes(2);
 
-private final Moment given;
+    private final Moment given;
     private final Duration heldUp;
     private final Moment now;
     private final boolean read;
@@ -106,8 +106,9 @@ private final Moment given;
     private Order order(Word word) {
         Moment other = (word.isCommit() ? books.computeIfAbsent(word, Timing::originOfBook) : word.origin()).given();
         boolean isSince = given.until(other).isPositive() && !other.until(now).isNegative();
-// If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
-if (isSince && (given.runsTo(other) || other.runsTo(now))) { return Order.LATER;
+        // If the wall clock was set on one side of the word, the other side shows that the stopwatch is this one.
+        if (isSince && (given.runsTo(other) || other.runsTo(now))) {
+            return Order.LATER;
         } else if (other.runsTo(given)) {
             return other.equals(given) || other.until(given).plus(LEEWAY).compareTo(heldUp) >= 0
                     ? Order.EARLIER
@@ -117,16 +118,19 @@ if (isSince && (given.runsTo(other) || other.runsTo(now))) { return Order.LATER;
         if (revision > Revision.at(presentNs).value() || isBeforeTheStart(revision)) {
             return Order.EARLIER;
         }
-        if (revision > revision().value()) { return Order.LATER; }
-return !isSince && wasStoredBefore(other) ? Order.EARLIER : Order.UNKNOWN;
-}
+        if (revision > revision().value()) {
+            return Order.LATER;
+        }
+        return !isSince && wasStoredBefore(other) ? Order.EARLIER : Order.UNKNOWN;
+    }
 
-/** A restart leaves the wall clock to tell, and a setting of that leaves the stopwatch. Another machine's is seldom so near. */
-private boolean wasStoredBefore(Moment other) {
-  Duration ago = other.until(given);
-  return !other.equals(Moment.UNKNOWN) && heldUp.compareTo(LEEWAY) < 0
-     && (other.wallNs() < given.wallNs() || (ago.isPositive() && ago.compareTo(SAME_STOPWATCH) < 0));
-}
+    /** A restart leaves the wall clock to tell, and a setting of that leaves the stopwatch. Another machine's is seldom so near. */
+    private boolean wasStoredBefore(Moment other) {
+        Duration ago = other.until(given);
+        return !other.equals(Moment.UNKNOWN)
+                && heldUp.compareTo(LEEWAY) < 0
+                && (other.wallNs() < given.wallNs() || (ago.isPositive() && ago.compareTo(SAME_STOPWATCH) < 0));
+    }
 
     /** After a long wait, a read from before the request tells its start best. A folder has many, so they come last. */
     private boolean isBeforeTheStart(long revision) {

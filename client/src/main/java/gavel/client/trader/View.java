@@ -299,15 +299,22 @@ final class View {
     }
 
     /** A member of each set that may yet be committed, and that no later book has swept. */
-Stream<Word> pendingBooks() {
-long swept = present().lines().books().stream().filter(book -> book.isProven() && !isVoid(book)).mapToLong(book -> book.precedence.revision()).max().orElse(0);
-return present().sets().uncommitted().map(List::getFirst).filter(member -> isOpen() && !isVoid(member) && member.precedence.revision() > swept);
-}
+    Stream<Word> pendingBooks() {
+        long swept = present().lines().books().stream()
+                .filter(book -> book.isProven() && !isVoid(book))
+                .mapToLong(book -> book.precedence.revision())
+                .max()
+                .orElse(0);
+        return present()
+                .sets()
+                .uncommitted()
+                .map(List::getFirst)
+                .filter(member -> isOpen() && !isVoid(member) && member.precedence.revision() > swept);
+    }
 
-/** Those of the lots that such a set would change, by its members or by its sweep, if its commit arrived. */
+    /** Those of the lots that such a set would change, by its members or by its sweep, if its commit arrived. */
     Stream<String> lotsAwaitingACommit(Predicate<Word> isOfSuchASet, Predicate<String> lots) {
-        Stream<String> bySweep = pendingBooks().filter(isOfSuchASet).max(order())
-                .stream()
+        Stream<String> bySweep = pendingBooks().filter(isOfSuchASet).max(order()).stream()
                 .flatMap(member -> lots().filter(lots)
                         .filter(lot -> on(lot).stream()
                                 .flatMap(line -> line.liveBid().stream())

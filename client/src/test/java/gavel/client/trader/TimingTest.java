@@ -76,19 +76,19 @@ class TimingTest {
     }
 
     @Test
-void itsOwnEarlierWordStaysEarlierAfterARestartOrOnceTheClockIsSetBack() {
- Timing timing = waited(reading(600, 600));
- Moment lastBoot = new Moment(timeNs(-30), moment(9_000).stopwatchNs());
- Moment byAFastClock = new Moment(timeNs(3_600), moment(-30).stopwatchNs());
- Moment laterOnASharedDisk = new Moment(timeNs(30), moment(-9_000).stopwatchNs());
+    void itsOwnEarlierWordStaysEarlierAfterARestartOrOnceTheClockIsSetBack() {
+        Timing timing = waited(reading(600, 600));
+        Moment lastBoot = new Moment(timeNs(-30), moment(9_000).stopwatchNs());
+        Moment byAFastClock = new Moment(timeNs(3_600), moment(-30).stopwatchNs());
+        Moment laterOnASharedDisk = new Moment(timeNs(30), moment(-9_000).stopwatchNs());
 
- assertThat(timing.orderOf(word(-30, new Origin(lastBoot)))).isEqualTo(Order.EARLIER);
- assertThat(timing.orderOf(word(-30, new Origin(byAFastClock)))).isEqualTo(Order.EARLIER);
- assertThat(timing.orderOf(word(30, new Origin(laterOnASharedDisk)))).isEqualTo(Order.UNKNOWN);
-}
+        assertThat(timing.orderOf(word(-30, new Origin(lastBoot)))).isEqualTo(Order.EARLIER);
+        assertThat(timing.orderOf(word(-30, new Origin(byAFastClock)))).isEqualTo(Order.EARLIER);
+        assertThat(timing.orderOf(word(30, new Origin(laterOnASharedDisk)))).isEqualTo(Order.UNKNOWN);
+    }
 
-@ParameterizedTest
-@CsvSource({"-1,EARLIER", "30,UNKNOWN"})
+    @ParameterizedTest
+    @CsvSource({"-1,EARLIER", "30,UNKNOWN"})
     void whatWasSaidWhileTheMachineSleptMayBeLater(double second, Order order) {
         Moment awake = new Moment(moment(60).wallNs(), GIVEN.stopwatchNs());
         Timing timing = waited(new TimeBounds(awake, timeNs(60), timeNs(60)));
