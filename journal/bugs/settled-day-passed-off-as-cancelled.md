@@ -1,4 +1,4 @@
-# Liars passed off a settled auction as a cancelled listing (partly open)
+# Liars passed off a settled auction as a cancelled listing 
 
 **Found by** an independent model tester of secrecy.
 
@@ -10,6 +10,7 @@
 
 **Cost.** Seven liars can instead call a cancelled listing settled, for good. That folder then misses its waiting bids, and what was withdrawn there.
 
-**Still open.** A folder is misled until it hears of the settlement, if it had never heard of Monday or both days have one name. By reading, TypeScript's lineage has no such guard. Both need a proof of the cancellation, which was not attempted.
+**Second fix, in 6.0.0.** A folder was still misled if it had never heard of Monday, or if both days had one name. Now no line or mark hashes an amount, and only `bid again` takes anything from another listing.
+It first has a quorum confirm each cancellation, by id and name. Other commands go by 2q - n, so that one liar among 14 running validators cannot stop them. A false cancellation can make such a command stop whole, and changes none of its entries.
 
-**Tests.** The first five of `MisledFolderTest`, of which the last is marked.
+**Tests.** `MisledFolderTest`, `ReaderTest.aCancellationTakesAQuorumsWord` and `WaitingForAQuorumTest`.

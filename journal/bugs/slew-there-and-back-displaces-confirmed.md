@@ -11,8 +11,8 @@ The raw clock did not become the stopwatch, since it drifts by seconds a day, an
 
 **Cost.** Other systems are as before. A word whose next read comes many hours later may stay unconfirmed, as that drift passes a second. The first such word of a process waits for a native call to be linked, and 4.0.0 cannot read a folder that has one. No real time service has been tried.
 
-**Still open** where the system does not tell its slew (`MisreadIntentTest.aSlewThatTheSystemDoesNotTellLiftsAStoredWordOverNoLaterOne`). A margin of a ninth for words with no such figure was built, and passed that case and the trader's tests.
+**It stayed open in 5.0.0** where the system does not tell its slew (`MisreadIntentTest.aSlewThatTheSystemDoesNotTellLiftsAStoredWordOverNoLaterOne`). A margin of a ninth for words with no such figure was built, and passed that case and the trader's tests.
 It was taken back for [the reason that an earlier one was](../order-of-instructions.md#what-cannot-be-ordered): with sound clocks, a change from a long outage would lose to an earlier one.
 By their makers' manuals, macOS and Windows never slew the counter that Java reads. Neither was tried.
 
-**Test.** `OrderTest.aStopwatchThatIsSlewedThereAndBackLiftsAStoredWordOverNoLaterOne` and `aSlewThatMakesUpForAPauseConfirmsNoWordWithAnEarlyDate`, the first of `FormerLimitsTest`, and `SlewTest`.
+**Since 6.0.0** [no change is stored without the time](../no-instruction-without-the-time.md), and `Slew` is gone. `TimingTest` covers a request that waits on a slewed stopwatch.

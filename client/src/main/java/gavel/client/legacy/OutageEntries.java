@@ -33,7 +33,7 @@ public final class OutageEntries {
     private final Set<Digest> seen = new HashSet<>();
     private final Map<Digest, Fact.Sealed> open = new LinkedHashMap<>();
 
-    /** @param hasMarks whether a mark names a bid in the listing */
+    /** The supplier says whether a mark names a bid in the listing. */
     public OutageEntries(Digest auction, int shard, BooleanSupplier hasMarks) {
         this.auction = auction;
         this.shard = shard;
@@ -63,7 +63,11 @@ public final class OutageEntries {
         return open.values().stream().filter(this::wasHeldBack).map(this::unsent);
     }
 
-    /** @param stands whether the account's bids are as the entry in this slot asks, or will be once it has a receipt */
+    /**
+     * Names those that the trader may still mean.
+     *
+     * @param stands whether the account's bids are as the entry in this slot asks, or will be once it has a receipt
+     */
     public List<String> alerts(Predicate<Digest> stands) {
         return open.values().stream()
                 .filter(own -> wasHeldBack(own) || !stands.test(slot(own)))
