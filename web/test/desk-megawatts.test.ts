@@ -126,7 +126,6 @@ test("an open dialog takes nothing from the step that another machine's book put
   await see(desk, "That has changed since you opened this");
   assert.equal(await desk.getByLabel("New quantity").inputValue(), "20");
   assert.ok((await button(desk, "Replace").isDisabled()) && (await button(desk, "Withdraw").isDisabled()));
-  await desk.screenshot({ path: "/tmp/desk/dialog.png" });
   await press(desk, "20 MW at 20.00");
   await press(desk, "Withdraw");
   await see(desk, "The withdrawal of 20 MW at 20.00");
@@ -166,7 +165,6 @@ test("the preview of a book says which unnamed steps would rank anew", async () 
   await upload(desk, book("first,20,20,", "second,5,5,"), BOOK);
   await see(desk, "1 unchanged step will move to another line and rank anew in a tie, on first.");
   await row(desk, "20 MW at 20.00", "ranks anew").waitFor();
-  await desk.screenshot({ path: "/tmp/desk/book.png", fullPage: true });
   await press(desk, "Set the book of 2 bids");
   await see(desk, /Your book of 2 bids.*receipt.\s+It withdrew 10 MW at 30.00 on first.\s+1 .*rank anew/s);
   await market.gavel("exchange", "cancel", "ranked", "--reason", "Done");

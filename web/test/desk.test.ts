@@ -253,14 +253,12 @@ test("without a quorum the desk says so, goes on taking instructions, and sends 
   await press(desk, "Dismiss");
 
   await desk.setViewportSize(PHONE.viewport);
-  await desk.screenshot({ path: "/tmp/desk/outage.png", fullPage: true });
   assert.equal(await desk.locator(".notice").count(), 2, "the outage is told once, and so is what waits");
   assert.doesNotMatch(await text(desk), /Connection refused|pending/);
 
   await market.gavel("cluster", "up");
   await unsent(desk).first().waitFor({ state: "detached" });
   await desk.getByRole("progressbar").first().waitFor({ state: "detached" });
-  await desk.screenshot({ path: "/tmp/desk/after.png", fullPage: true });
   await see(desk, "The withdrawal of 1,100.00 on north in first has a verified receipt");
   assert.deepEqual(await market.standing("hydro", first), [
     "east 1700.00",

@@ -63,7 +63,6 @@ test("withdrawals with no receipt are not called withdrawn, and the desk sends t
   await row(desk, "Sealed, withdrawal pending").first().waitFor();
   await see(desk, "may still win at its old amount");
   await see(desk, /^Not withdrawn yet in day: lot-/);
-  await desk.screenshot({ path: "/tmp/desk/unconfirmed.png" });
   assert.doesNotMatch(await text(desk), /^Withdrawn in|Not sent yet/m);
 
   // The request has given up, so only the desk itself can send them again.
