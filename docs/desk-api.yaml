@@ -211,7 +211,7 @@ components:
       description: |
         An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
         To confirm a plan, send the same rows with every step's `latest` in `shown`. Nothing is then sent if a bid that it would override has
-        changed. Changes that were made by the instructions in `after` do not count, if those had tickets and ended within the last minute.
+        changed. Changes that were made by the instructions in `after` do not count, if those had tickets and had not been over for a minute when this one came.
       type: object
       required: [kind, rows]
       properties:

@@ -34,8 +34,8 @@ A header with a deadline was considered. It adds nothing to a ticket and a drop,
 | All read at once, and store in turn | A later one stores on a read that may be minutes old, and its tie to the page is fixed before the earlier ones have slots. |
 | Each reads once the one before has stored | Chosen. It costs one read each, in series. Plain calls do not queue, so a program's parallel calls are as fast as before. |
 
-The turn ends at the store, and not at the receipt, so that one slow receipt does not keep a later withdrawal from the close. An earlier change may therefore be reported as overridden by the next.
-Only a book that has waited keeps its turn to the end, since nothing of it counts before its commit.
+At first the turn ended at the store, so that one slow receipt could not keep a later withdrawal from the close. In a browser two of five good instructions then ended in red, since the read after each
+showed the next as an override, or as another bid on the lot. So one that has waited now keeps its turn until its answer, for a second at most. A book keeps it to the end, since nothing of it counts before its commit.
 
 ## The tie to the page
 

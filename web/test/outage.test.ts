@@ -134,6 +134,18 @@ test("a page that cannot reach its desk for a moment does not go on saying that 
   await unsent(desk, "Withdraw from lot-a").waitFor();
 });
 
+test("nor does it lose sight of an instruction whose ticket never came", async () => {
+  const desk = pages.stopped;
+  await desk.route("**/send", async (route) => {
+    await route.fetch();
+    await route.abort();
+  });
+  await replace(desk, "lot-a", "1300");
+  await press(desk, "Drop: Re-price lot-a to 1300");
+  await see(desk, "It was dropped");
+  await desk.unrouteAll();
+});
+
 test("a new amount that cannot be sent is stopped at once, and does not wait for the validators", async () => {
   await replace(pages.stopped, "lot-a", "6000");
   await see(pages.stopped, /^Nothing was sent or stored.*deposit/s);

@@ -10,6 +10,7 @@ import {
   type Outcome,
   type Plan,
   type Progress,
+  Unreachable,
   type Waiting,
 } from "./api.ts";
 import { lines } from "./words.ts";
@@ -158,6 +159,10 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
       answer(id, outcome);
     } catch (thrown) {
       update(id, { error: thrown });
+      if (thrown instanceof Unreachable) {
+        // Only the answer may have been lost, and the desk then lists it.
+        known.current.delete(id);
+      }
       const error = (await early) ?? thrown;
       update(id, { error });
       const given = previewed?.form ?? form;
@@ -179,7 +184,7 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
   const adopt = async ({ ticket, id, kind, rows, size, waiting }: Waiting) => {
     const progress = { ticket, waiting, done: 0, total: 0, at: new Date() };
     known.current.add(id);
-    setSent((all) => [...all, { id, kind, rows, size, progress }]);
+    setSent((all) => [...all.filter((each) => each.id !== id), { id, kind, rows, size, progress }]);
     try {
       const said = await follow(progress, report(id));
       if (!("verdict" in said)) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -121,11 +122,14 @@ final class Backlog {
                 .toList();
     }
 
-    /** The entries that the instructions with these ids have stored so far. */
-    synchronized Set<Digest> slotsOf(Set<String> ids) {
-        return places.stream()
+    /** Gives the entries that the instructions with these ids have stored by then, even once they are forgotten here. */
+    synchronized Supplier<Set<Digest>> slotsOf(Set<String> ids) {
+        List<Instruction> named = places.stream()
                 .filter(place -> place.listed != null && ids.contains(place.listed.id()))
-                .flatMap(place -> place.instruction.slots().stream())
+                .map(place -> place.instruction)
+                .toList();
+        return () -> named.stream()
+                .flatMap(instruction -> instruction.slots().stream())
                 .collect(Collectors.toSet());
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import gavel.client.Futures;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Caller;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Progress;
 import gavel.client.trader.Request;
 import gavel.client.trader.Statement;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -112,14 +114,15 @@ final class DeskServer implements AutoCloseable {
         serve(router.get(AUCTION + "awards"), (http, _) -> desk.get().awards(auction(http)));
         serve(router.post(AUCTION + "plan"), (http, _) -> {
             Form form = form(http);
-            return desk.get().bids(auction(http)).plan(form.request(), form.consent(backlog::slotsOf));
+            return desk.get()
+                    .bids(auction(http))
+                    .plan(form.request(), consent(form).get());
         });
         take(router.post(AUCTION + "send"), desk, http -> {
             Form form = form(http);
+            Supplier<Consent> consent = consent(form);
             return new Body(
-                    form,
-                    (bids, request, progress, caller) ->
-                            bids.send(request, form.consent(backlog::slotsOf), progress, caller));
+                    form, (bids, request, progress, caller) -> bids.send(request, consent.get(), progress, caller));
         });
         take(router.post(AUCTION + "book"), desk, http -> {
             Form.Book book = Json.decode(Form.Book.class, bytes(http));
@@ -191,6 +194,11 @@ final class DeskServer implements AutoCloseable {
                 .thenAccept(job.answer::complete);
         return Future.fromCompletionStage(
                 takesTicket(http) ? tickets.soon(job) : job.answer, http.vertx().getOrCreateContext());
+    }
+
+    private Supplier<Consent> consent(Form form) {
+        Supplier<Set<Digest>> own = backlog.slotsOf(form.after().orElse(Set.of()));
+        return () -> form.consent(own.get());
     }
 
     private Answer collect(String ticket) {

@@ -197,9 +197,8 @@ record Form(
         };
     }
 
-    /** @param slotsOf gives what the instructions with some ids have stored */
-    Consent consent(Function<Set<String>, Set<Digest>> slotsOf) {
-        Set<Digest> own = slotsOf.apply(after.orElse(Set.of()));
+    /** @param own what the instructions in {@code after} have stored */
+    Consent consent(Set<Digest> own) {
         return new Consent(
                 Set.of(),
                 allow.orElse(Set.of()),

@@ -24,6 +24,9 @@ final class Instruction implements Caller {
     /** No instruction takes so long to be read while validators answer. */
     private static final Duration USUAL = Duration.ofSeconds(2);
 
+    /** How long one that waited may keep the next from being read, so that its answer does not take the next for a stranger's. */
+    private static final Duration LEAD = Duration.ofSeconds(1);
+
     private enum State {
         WAITING,
         DROPPED,
@@ -76,9 +79,11 @@ final class Instruction implements Caller {
     @Override
     public void stored(List<Digest> stored) {
         slots = stored;
-        // What was given behind a waiting book is meant to follow it, and a book counts only with its commit.
-        if (!(isBook && hasWaited())) {
+        if (!hasWaited()) {
             turn.complete(true);
+        } else if (!isBook) {
+            // A book keeps its turn to the end, since nothing of it counts before its commit.
+            var _ = turn.completeOnTimeout(true, LEAD.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 

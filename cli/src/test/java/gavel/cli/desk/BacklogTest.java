@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,17 +45,22 @@ class BacklogTest {
         assertThat(backlog.drop("second")).contains(true);
         assertThat(second.instruction.goesAhead()).isFalse();
         assertThat(third.earlier).isNotDone();
+        Supplier<Set<Digest>> ofFirst = backlog.slotsOf(Set.of("first"));
         first.store();
-        assertThat(third.earlier).isDone();
-        assertThat(backlog.slotsOf(Set.of("first"))).containsExactly(SLOT);
-        assertThat(backlog.slotsOf(Set.of("second", "unknown"))).isEmpty();
+        // The first never gets its answer.
+        assertThat(third.earlier).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(ofFirst.get()).containsExactly(SLOT);
+        assertThat(backlog.slotsOf(Set.of("second", "unknown")).get()).isEmpty();
     }
 
     @Test
     void aBookThatWaitedKeepsItsTurnUntilItHasItsAnswer() {
         Given book = give("book", TODAY, Form.Kind.BOOK, 1);
         Given next = give("next");
+        Given single = give("single", TOMORROW, Form.Kind.WITHDRAW, 1);
         book.store();
+        single.store();
+        single.instruction.turn().join();
         assertThat(next.earlier).isNotDone();
         book.fail();
         assertThat(next.earlier).isDone();
