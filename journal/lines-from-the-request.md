@@ -77,8 +77,8 @@ The design expected the package to end under 7,000 lines. It did not.
 
 | | f29b217f | afterwards |
 | --- | --- | --- |
-| the classes that plan and show | 5,548 | about 4,230 |
-| of those, `Planner`, `Placing`, `Booking`, `Changing`, `Carrying`, `Finder` and their helpers | 2,346 | about 1,480 |
+| the classes that plan and show | 5,548 | about 4,260 |
+| of those, `Planner`, `Placing`, `Booking`, `Changing`, `Carrying`, `Finder` and their helpers | 2,346 | about 1,490 |
 | all of `client.trader` | 12,755 | about 9,950 |
 | the same without imports, comments and empty lines | 9,078 | about 6,900 |
 
