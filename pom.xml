@@ -17,6 +17,7 @@
     <module>client</module>
     <module>node</module>
     <module>rehearsal</module>
+    <module>sim</module>
     <module>cli</module>
   </modules>
 

@@ -13,7 +13,7 @@ run_check() {
   fi
   start
   maven -q -T4 test-compile
-  GAVEL_LEAVE_OUT=$root/.ci/slow-tests.txt side_by_side core cli client node protocol crypto rehearsal sheet wire
+  GAVEL_LEAVE_OUT=$root/.ci/slow-tests.txt side_by_side core cli client node protocol crypto sim rehearsal sheet wire
   report
 }
 
@@ -33,7 +33,7 @@ run_test() {
   install_built "$wanted"
   (cd "$root/web" && npm ci --ignore-scripts --silent)
   # The longest come first. The replay needs the environment that Python's check makes.
-  side_by_side cli rehearsal web "python replay" "node package client" simulator "crypto narrow_vectors core protocol sheet wire" "format lint web_lint"
+  side_by_side cli rehearsal web "python replay" "node package client" sim "crypto narrow_vectors core protocol sheet wire" "format lint web_lint"
   report
 }
 
@@ -42,7 +42,7 @@ part() {
   # and the rehearsals, which judge how soon bids are taken, come before all else.
   case $name in
     rehearsal) ;;
-    simulator | core | protocol | sheet | wire | format | lint | web_lint) give_way 19 ;;
+    sim | core | protocol | sheet | wire | format | lint | web_lint) give_way 19 ;;
     *) give_way 4 ;;
   esac
   case $name in
@@ -54,7 +54,6 @@ part() {
     replay) "$root/cli/src/test/oracle" replay 9 ;;
     package) tests_of cli failsafe:integration-test failsafe:verify ;;
     narrow_vectors) tests_of crypto surefire:test@256-bit-vectors ;;
-    simulator) tests_of rehearsal surefire:test@all-cores ;;
     *) tests_of "$name" surefire:test@default-test ;;
   esac
 }

@@ -1,4 +1,5 @@
 import gavel.client.*;
+import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.*;
 import gavel.protocol.api.AuctionInfo;

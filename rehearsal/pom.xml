@@ -7,7 +7,7 @@
     <version>6.0.0</version>
   </parent>
   <artifactId>gavel-rehearsal</artifactId>
-  <description>Workloads, local clusters, faults, the record checker and the simulator</description>
+  <description>Workloads, local clusters, faults, dishonest validators and the record checker</description>
 
   <properties>
     <!-- It looks only at files that it has made itself. -->
@@ -40,37 +40,5 @@
       <artifactId>HdrHistogram</artifactId>
       <version>2.2.2</version>
     </dependency>
-    <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer</artifactId>
-      <version>0.30.0</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <excludedGroups>all-cores</excludedGroups>
-            </configuration>
-          </execution>
-          <!-- The classes marked @OnAllCores, once no real cluster runs. -->
-          <execution>
-            <id>all-cores</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>all-cores</groups>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

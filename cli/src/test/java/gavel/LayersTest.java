@@ -32,8 +32,8 @@ class LayersTest {
             "sheet", ".",
             "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader",
             "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",
-            "rehearsal",
-                    "files < record < workload < lies < check < load cluster < years < sim.world < sim.cast sim.check < sim < .",
+            "rehearsal", "files < record < workload < lies < check < load cluster < years < .",
+            "sim", "world < cast check < .",
             "cli", ". < audit < board < exchange < validator < rehearsal < trade < desk < .");
 
     /** What only reads or finishes the data of earlier releases. It serves several layers, so it has none. */
@@ -53,9 +53,8 @@ class LayersTest {
             "protocol.ledger.Command",
             "protocol.tally.Register",
             "protocol.tally.Standings",
-            "rehearsal.sim.cast.Drafting",
             "rehearsal.lies.HandSealer",
-            "rehearsal.sim.cast.Drafting");
+            "sim.cast.Drafting");
 
     private static final Pattern IMPORT = Pattern.compile("import (?:static )?gavel\\.([a-z0-9.]+\\.[A-Z]\\w*)");
 

@@ -109,7 +109,7 @@ public final class Gavel {
 
     /**
      * A fresh parser. Describing every command takes a third of a second, so if {@code args} start with one, it gets only
-     * that. A validator relies on this, since it runs without the rehearsal module. Tests set its output and error writers, and execute it.
+     * that. A validator relies on this, since it runs without the modules rehearsal and sim. Tests set its output and error writers, and execute it.
      */
     public static CommandLine commandLine(String... args) {
         CommandLine line = new CommandLine(new Gavel());

@@ -1,11 +1,11 @@
 package gavel.cli;
 
 import gavel.protocol.Roster;
-import gavel.rehearsal.sim.Report;
-import gavel.rehearsal.sim.Simulation;
-import gavel.rehearsal.sim.Sweep;
-import gavel.rehearsal.sim.cast.Size;
-import gavel.rehearsal.sim.world.Agenda.Detail;
+import gavel.sim.Report;
+import gavel.sim.Simulation;
+import gavel.sim.Sweep;
+import gavel.sim.cast.Size;
+import gavel.sim.world.Agenda.Detail;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Locale;

@@ -14,6 +14,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.api.Status;
 import gavel.protocol.api.Urls;
 import gavel.protocol.file.Json;
+import gavel.wire.Wire;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
 import java.nio.file.Files;
@@ -51,7 +52,7 @@ class LeftBehindTest {
                             router.get("/health").handler(request -> reply(request, health));
                             router.get(Urls.STATUS).handler(request -> reply(request, status(cluster)));
                         },
-                        _ -> {});
+                        request -> request.reply(Wire.encode(status(cluster))));
 
                 assertThat(admin.gavel("validator doctor @1/a/validator-0.json").text())
                         .contains("1 of 2 others are ready", "spoken by c; install the same release");

@@ -102,7 +102,10 @@ class PackageIT {
         assertThat(gavel("auction results --wait --csv")).contains("north,sold,anna,20.00");
 
         for (String log : List.of("a.log", "b.log")) {
-            assertThat(work.resolve(log)).content().contains("/lib/gavel-core-").doesNotContain("gavel-rehearsal");
+            assertThat(work.resolve(log))
+                    .content()
+                    .contains("/lib/gavel-core-")
+                    .doesNotContain("gavel-rehearsal", "gavel-sim");
         }
     }
 

@@ -1,2 +1,0 @@
-/** Simulated time, disks, network and machines. All chance comes from one seed, so a run can be replayed. */
-package gavel.rehearsal.sim.world;

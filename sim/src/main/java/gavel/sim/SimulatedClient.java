@@ -1,0 +1,269 @@
+package gavel.sim;
+
+import gavel.client.Fate;
+import gavel.client.policy.Delivery;
+import gavel.client.policy.Errands;
+import gavel.client.policy.Parcel;
+import gavel.client.policy.Routes;
+import gavel.client.policy.Timer;
+import gavel.client.policy.Transport;
+import gavel.client.policy.Upkeep;
+import gavel.core.Validator;
+import gavel.core.receipt.Sender;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Scrutiny;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.sim.cast.Sale;
+import gavel.sim.world.Agenda;
+import gavel.sim.world.Dice;
+import gavel.sim.world.Machine;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The real client's policy, for one auction and shard, on simulated connections. A process that is down says nothing. */
+final class SimulatedClient implements Transport, Errands {
+    private static final int STANDING = 2;
+
+    /** What a client asks of a process. */
+    enum Job {
+        HANDSHAKE,
+        PING,
+        REQUEST
+    }
+
+    /** What lies between the clients and the validators' cores. */
+    interface Front {
+        /** How long a packet takes this time, one way. */
+        long delayNs();
+
+        /** Runs {@code action} when the process gets to it, if it ever does. */
+        void serve(Machine door, Job job, Consumer<Validator> action);
+
+        /** Gives entries to the process that has been served them, with {@link Errands#submit}'s condition. */
+        void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply);
+
+        boolean isValid(CertifiedHeader certificate);
+    }
+
+    private final class Connection {
+        final Machine door;
+        final List<Runnable> waiting = new ArrayList<>();
+        final List<Runnable> failures = new ArrayList<>();
+
+        /** The life of the process that accepted it. A later one resets it. */
+        @Nullable
+        Validator peer;
+
+        boolean forgotten;
+
+        Connection(Machine door) {
+            this.door = door;
+        }
+
+        void ask(Job job, Consumer<Validator> action) {
+            if (peer == null) {
+                waiting.add(() -> ask(job, action));
+            } else if (!forgotten) {
+                agenda.after(
+                        front.delayNs(),
+                        () -> front.serve(door, job, validator -> {
+                            if (validator.equals(peer)) {
+                                action.accept(validator);
+                            } else {
+                                tell(this::reset);
+                            }
+                        }));
+            }
+        }
+
+        void tell(Runnable action) {
+            agenda.after(front.delayNs(), () -> {
+                if (!forgotten && equals(connections.get(door.peer().validator()))) {
+                    action.run();
+                }
+            });
+        }
+
+        /** Makes a request, which either fails or is given what it passes its reply to. */
+        void request(Runnable failure, Consumer<Consumer<Runnable>> action) {
+            failures.add(failure);
+            ask(
+                    Job.REQUEST,
+                    _ -> action.accept(reply -> tell(() -> {
+                        failures.remove(failure);
+                        reply.run();
+                    })));
+        }
+
+        void reset() {
+            hangUp(door.peer().validator());
+            routes.onEnded(door.peer().validator());
+        }
+    }
+
+    private final Cluster cluster;
+    private final Sale sale;
+    private final List<Machine> doors;
+    private final Front front;
+    private final Agenda agenda;
+    private final Dice dice;
+    private final long connectionId;
+    private final Routes routes;
+    private final Map<Integer, Connection> connections = new TreeMap<>();
+
+    /** It starts to open its connections at once. {@code doors} are the machines of one shard. */
+    SimulatedClient(Cluster cluster, Sale sale, List<Machine> doors, Front front, Agenda agenda, Dice dice) {
+        this.cluster = cluster;
+        this.sale = sale;
+        this.doors = doors;
+        this.front = front;
+        this.agenda = agenda;
+        this.dice = dice;
+        this.connectionId = dice.nextLong(Long.MAX_VALUE);
+        this.routes = new Routes(cluster, this);
+        new Upkeep(routes, STANDING).expect(closeNs());
+    }
+
+    /** Sends the entries in one request. */
+    List<CompletableFuture<Fate>> send(Entries entries) {
+        List<Parcel> parcels = IntStream.range(0, entries.count())
+                .mapToObj(i -> new Parcel(entries, i))
+                .toList();
+        Delivery.start(routes, this, parcels);
+        return parcels.stream().map(Parcel::fate).toList();
+    }
+
+    /** As a NAT does: the connections stay open and carry nothing, and new ones work. */
+    void forgetConnections() {
+        connections.values().forEach(connection -> connection.forgotten = true);
+    }
+
+    @Override
+    public long monotonicNs() {
+        return agenda.nowNs();
+    }
+
+    @Override
+    public long wallNs() {
+        return Agenda.EPOCH_NS + agenda.nowNs();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return dice;
+    }
+
+    @Override
+    public Timer after(long delayNs, Runnable action) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        agenda.after(delayNs, () -> {
+            if (!cancelled.get()) {
+                action.run();
+            }
+        });
+        return () -> cancelled.set(true);
+    }
+
+    @Override
+    public boolean isClosed() {
+        return false;
+    }
+
+    /** TCP takes one round trip, and TLS another. */
+    @Override
+    public void dial(int validator) {
+        Connection connection = new Connection(dice.pick(doors.stream()
+                .filter(door -> door.peer().validator() == validator)
+                .toList()));
+        connections.put(validator, connection);
+        agenda.after(
+                front.delayNs() + front.delayNs() + front.delayNs(),
+                () -> front.serve(
+                        connection.door,
+                        Job.HANDSHAKE,
+                        peer -> connection.tell(() -> {
+                            connection.peer = peer;
+                            routes.onOpened(validator);
+                            connection.waiting.forEach(Runnable::run);
+                        })));
+    }
+
+    @Override
+    public void ping(int validator) {
+        Connection connection = to(validator);
+        connection.ask(Job.PING, _ -> connection.tell(() -> routes.onPong(validator)));
+    }
+
+    @Override
+    public void hangUp(int validator) {
+        Objects.requireNonNull(connections.remove(validator)).failures.forEach(failure -> agenda.after(0, failure));
+    }
+
+    @Override
+    public Digest auction() {
+        return sale.id();
+    }
+
+    @Override
+    public int shard() {
+        return doors.getFirst().peer().shard();
+    }
+
+    @Override
+    public long closeNs() {
+        return sale.listing().closeNs();
+    }
+
+    @Override
+    public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
+        Connection connection = to(validator);
+        AtomicBoolean answered = new AtomicBoolean();
+        Runnable notice = () -> connection.tell(() -> {
+            if (!answered.get()) {
+                listener.onNotice();
+            }
+        });
+        connection.request(
+                () -> listener.onFailure(connection.peer != null),
+                reply -> front.submit(
+                        connection.door,
+                        new Entries(entries),
+                        withinNs,
+                        new Sender(connectionId, true, notice, 0, keep),
+                        answers -> reply.accept(() -> {
+                            answered.set(true);
+                            listener.onAnswers(answers);
+                        })));
+    }
+
+    @Override
+    public void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then) {
+        then.accept(certificates.stream().allMatch(front::isValid));
+    }
+
+    @Override
+    public void examine(Entries entries, Consumer<List<Optional<Reason>>> then) {
+        agenda.after(
+                0,
+                () -> then.accept(new Scrutiny(cluster.key(), auction(), shard())
+                        .of(entries).stream().map(Scrutiny.Finding::flaw).toList()));
+    }
+
+    private Connection to(int validator) {
+        return Objects.requireNonNull(connections.get(validator));
+    }
+}

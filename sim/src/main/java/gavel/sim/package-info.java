@@ -1,0 +1,2 @@
+/** The deterministic simulator: whole auction days of the real core, under faults, replayable from a seed. */
+package gavel.sim;

@@ -1,0 +1,341 @@
+package gavel.sim;
+
+import static gavel.sim.world.Agenda.MS;
+import static gavel.sim.world.Agenda.SECOND;
+
+import gavel.client.Fate;
+import gavel.core.Validator;
+import gavel.core.receipt.ClientRequest;
+import gavel.core.receipt.Sender;
+import gavel.protocol.Money;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.quorum.Checks;
+import gavel.sim.SimulatedClient.Job;
+import gavel.sim.cast.Bid;
+import gavel.sim.cast.Keys;
+import gavel.sim.cast.Market;
+import gavel.sim.cast.Sale;
+import gavel.sim.cast.Size;
+import gavel.sim.cast.Trader;
+import gavel.sim.check.Witness;
+import gavel.sim.world.Agenda;
+import gavel.sim.world.Dice;
+import gavel.sim.world.Machine;
+import gavel.sim.world.Network;
+import gavel.sim.world.Scale;
+import gavel.sim.world.Weather;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The last seconds of a day, in simulated time: 21 real validators 20 ms apart, and clients that run the real policy.
+ * Each client sends about as often as a real one does then, and knows only what it has seen itself. The crowd is
+ * {@link #SHRINKAGE} times smaller than the real one, so each job at a validator's port takes that many times longer.
+ */
+final class Rush implements SimulatedClient.Front {
+    static final int CLIENTS = 400;
+    private static final int SHRINKAGE = 40_000 / CLIENTS;
+    private static final int BIDS_A_SECOND = 53_000 / SHRINKAGE;
+    private static final long CONNECTING_NS = 120 * SECOND;
+    private static final long ONE_WAY_NS = 10 * MS;
+
+    /** @param waitNs absent if it got no receipt */
+    private record Sent(long dueNs, Optional<Long> waitNs) {}
+
+    private record Asked(long atNs, Job job) {}
+
+    final Agenda agenda = new Agenda(Agenda.Detail.NOTHING, _ -> {});
+    final Network network;
+    final List<Machine> machines;
+    final List<SimulatedClient> clients;
+
+    /** The validators that take entries and do nothing with them, and how many notices each sends. */
+    final Map<Machine, Integer> sitters = new HashMap<>();
+
+    /** The validators that have no room. */
+    final Set<Machine> full = new HashSet<>();
+
+    /** These say that they have no room for any account. */
+    final Set<Machine> withoutRoom = new HashSet<>();
+
+    /** The validators that say that bidding has closed, as a liar or a fast clock does. */
+    final Set<Machine> refusers = new HashSet<>();
+
+    /** Whether a slow validator sends further notices, and refuses those who want a quick one. */
+    boolean saysItIsSlow = true;
+
+    /** What a request costs a real validator's port. A handshake costs five times that, and a ping a quarter. */
+    long requestNs;
+
+    /** What each packet costs a machine's network. */
+    private long packetNs;
+
+    private final Dice dice;
+    private final Keys keys;
+    private final Sale sale;
+    private final Trader trader;
+    private final Witness witness;
+    private final Map<CertifiedHeader, Boolean> verdicts = new HashMap<>();
+    private final Map<Machine, Long> freeAtNs = new HashMap<>();
+    private final List<Sent> sent = new ArrayList<>();
+    private final List<Asked> asked = new ArrayList<>();
+    private final List<Long> taken = new ArrayList<>();
+    private int fates;
+
+    Rush(long seed) {
+        dice = new Dice(seed);
+        Size size = new Size(21, 14, 1);
+        keys = Keys.of(size);
+        network = new Network(agenda, weather(ONE_WAY_NS * 4 / 5), dice.fork());
+        witness = new Witness(keys, Set.of(), agenda);
+        network.tap(witness);
+        Scale standard = Stream.generate(() -> Scale.draw(dice))
+                .filter(scale -> scale.toString().equals("standard thresholds"))
+                .findFirst()
+                .orElseThrow();
+        Plot honest = new Plot(new TreeMap<>(), new TreeSet<>(), List.of());
+        Fleet fleet = new Fleet(keys, size, honest, standard, witness, agenda, network, dice.fork());
+        machines = fleet.all();
+        machines.forEach(Machine::start);
+        Market market = new Market(keys.cluster(), dice.fork());
+        trader = market.newcomer();
+        Exchange exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
+        exchange.enrol(List.of(trader));
+        runUntil(3 * SECOND);
+        sale = market.plainSale("rush", agenda.nowNs() + CONNECTING_NS, List.of(trader));
+        witness.watch(sale);
+        exchange.list(agenda.nowNs(), sale);
+        clients = Stream.generate(() -> new SimulatedClient(keys.cluster(), sale, machines, this, agenda, dice.fork()))
+                .limit(CLIENTS)
+                .toList();
+    }
+
+    /** Times are in ms from the close. */
+    void at(long atMs, Runnable action) {
+        agenda.at(timeNs(atMs), action);
+    }
+
+    /** Bids from {@code fromMs} until 400 ms before the close, and runs until each bid has its fate. */
+    void run(long fromMs) {
+        int count = (int) ((-400 - fromMs) * BIDS_A_SECOND / 1000);
+        Sealer.Bidder bidder = new Sealer.Bidder(trader.key(), 0);
+        Revision revision = Revision.at(sale.listing().closeNs());
+        List<Sealer.Value> values = IntStream.range(0, count)
+                .mapToObj(i -> Sealer.Value.bid(
+                        bidder, 0, Line.numbered(i + 1L), revision, Entries.NO_MARK, Market.DEPOSIT, Money.ZERO))
+                .toList();
+        Entries entries = new Sealer(keys.cluster(), sale.id()).seal(values, dice);
+        for (int i = 0; i < count; i++) {
+            Entries entry = entries.only(i);
+            int position = i;
+            Bid bid = new Bid(
+                    sale.id(),
+                    0,
+                    entry,
+                    true,
+                    true,
+                    Market.DEPOSIT.cents(),
+                    0,
+                    values.get(i).line(),
+                    revision.value());
+            long dueNs = dice.nextLong(timeNs(fromMs), timeNs(-400));
+            sent.add(new Sent(dueNs, Optional.empty()));
+            agenda.at(dueNs, () -> {
+                witness.auctions().getFirst().sent(bid);
+                var _ = dice.pick(clients).send(entry).getFirst().thenAccept(fate -> {
+                    fates++;
+                    if (fate instanceof Fate.Acknowledged) {
+                        sent.set(position, new Sent(dueNs, Optional.of(agenda.nowNs() - dueNs)));
+                    }
+                });
+            });
+        }
+        runUntil(timeNs(-1));
+        while (fates < count && agenda.step(timeNs(1_000))) {
+            // A receipt can follow the close. A bid that has none a second later counts as missed.
+        }
+    }
+
+    long missed() {
+        return sent.stream().filter(bid -> bid.waitNs().isEmpty()).count();
+    }
+
+    /** The bids that got no receipt, though one that was due a second later did. */
+    long passedOver() {
+        long latestNs = sent.stream()
+                .filter(bid -> bid.waitNs().isPresent())
+                .mapToLong(Sent::dueNs)
+                .max()
+                .orElseThrow();
+        return sent.stream()
+                .filter(bid -> bid.waitNs().isEmpty() && bid.dueNs() + SECOND <= latestNs)
+                .count();
+    }
+
+    /** The bids that had no receipt when bidding closed. */
+    long openAtTheClose() {
+        return sent.stream()
+                .filter(bid -> bid.waitNs()
+                        .filter(waitNs -> bid.dueNs() + waitNs <= timeNs(-1))
+                        .isEmpty())
+                .count();
+    }
+
+    /** The wait in ms that this share of the bids due in a span did not exceed. */
+    long waitMs(double share, long fromMs, long toMs) {
+        List<Long> waitsNs = due(fromMs, toMs)
+                .map(bid -> bid.waitNs().orElse(Long.MAX_VALUE))
+                .sorted()
+                .toList();
+        return waitsNs.get((int) Math.ceil(share * waitsNs.size()) - 1) / MS;
+    }
+
+    /** How many such jobs reached the validators in a span, for each bid that was due in it. */
+    double forEachBid(Job job, long fromMs, long toMs) {
+        return (double) asked.stream()
+                        .filter(one -> one.job() == job && one.atNs() >= timeNs(fromMs) && one.atNs() < timeNs(toMs))
+                        .count()
+                / due(fromMs, toMs).count();
+    }
+
+    /** How many requests reached the validators' cores, for each bid. */
+    double takenForEachBid() {
+        return (double) taken.size() / sent.size();
+    }
+
+    /** A line for each second. */
+    String table(long fromMs) {
+        StringBuilder table = new StringBuilder();
+        for (long ms = fromMs; ms < -400; ms += 1000) {
+            long toMs = Math.min(ms + 1000, -400);
+            table.append("%n%6d ms: median %d, 99%% %d, longest %d; %.2f requests, %.2f pings and %.2f handshakes a bid"
+                    .formatted(
+                            ms,
+                            waitMs(0.5, ms, toMs),
+                            waitMs(0.99, ms, toMs),
+                            waitMs(1, ms, toMs),
+                            forEachBid(Job.REQUEST, ms, toMs),
+                            forEachBid(Job.PING, ms, toMs),
+                            forEachBid(Job.HANDSHAKE, ms, toMs)));
+        }
+        return table.toString();
+    }
+
+    @Override
+    public long delayNs() {
+        return ONE_WAY_NS + dice.nextLong(MS);
+    }
+
+    /**
+     * Jobs queue at each port, and handshakes yield to the others, as they do in a real validator. One job's own time is
+     * left out of its wait, since the real one is far shorter.
+     */
+    @Override
+    public void serve(Machine door, Job job, Consumer<Validator> action) {
+        asked.add(new Asked(agenda.nowNs(), job));
+        queue(door, job, action);
+    }
+
+    private void queue(Machine door, Job job, Consumer<Validator> action) {
+        long startNs = Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L));
+        if (job == Job.HANDSHAKE && startNs > agenda.nowNs()) {
+            agenda.at(startNs, () -> queue(door, job, action));
+            return;
+        }
+        long costNs = SHRINKAGE
+                * switch (job) {
+                    case HANDSHAKE -> 5 * requestNs;
+                    case PING -> requestNs / 4;
+                    case REQUEST -> requestNs;
+                };
+        freeAtNs.put(door, startNs + costNs);
+        sendPackets(door, job == Job.HANDSHAKE ? 17 : 3);
+        agenda.at(startNs, () -> door.call(action));
+    }
+
+    /** From now on each packet costs so much, and ticks wait behind clients' packets as they do in a real machine. */
+    void shareNetwork(long eachPacketNs) {
+        packetNs = eachPacketNs;
+        long[] backlogsNs = machines.stream()
+                .mapToLong(door -> Math.max(0, freeAtNs.getOrDefault(door, 0L) - agenda.nowNs()))
+                .sorted()
+                .toArray();
+        network.change(weather(ONE_WAY_NS * 4 / 5 + backlogsNs[backlogsNs.length / 4]));
+        agenda.after(10 * MS, () -> shareNetwork(eachPacketNs));
+    }
+
+    private void sendPackets(Machine door, int count) {
+        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + packetNs * SHRINKAGE * count);
+    }
+
+    private static Weather weather(long oneWayNs) {
+        return new Weather(0, 0, 0, oneWayNs, 2 * MS, MS, 2_000);
+    }
+
+    /** Every port takes nothing for so long. */
+    void stallPorts(long ms) {
+        machines.forEach(door -> freeAtNs.put(door, agenda.nowNs() + ms * MS));
+    }
+
+    @Override
+    public void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply) {
+        Validator validator = door.validator().orElseThrow();
+        if (sitters.containsKey(door)) {
+            IntStream.range(0, sitters.get(door)).forEach(_ -> sender.notice().run());
+        } else if (refusers.contains(door)) {
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.CLOSED)));
+        } else if (withoutRoom.contains(door)) {
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.NO_ROOM)));
+        } else if (full.contains(door) || (saysItIsSlow && withinNs > 0 && validator.receiptsTakeNs() > withinNs)) {
+            reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
+        } else {
+            taken.add(agenda.nowNs());
+            Runnable notice = () -> {
+                sendPackets(door, 2);
+                sender.notice().run();
+            };
+            notice.run();
+            validator.submit(
+                    sale.id(),
+                    entries,
+                    new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0, sender.keep()),
+                    reply);
+        }
+    }
+
+    @Override
+    public boolean isValid(CertifiedHeader certificate) {
+        return verdicts.computeIfAbsent(
+                certificate, _ -> certificate.check(new Checks(keys.cluster())).getAsBoolean());
+    }
+
+    private Stream<Sent> due(long fromMs, long toMs) {
+        return sent.stream().filter(bid -> bid.dueNs() >= timeNs(fromMs) && bid.dueNs() < timeNs(toMs));
+    }
+
+    private long timeNs(long ms) {
+        return sale.closesAtNs() + ms * MS;
+    }
+
+    private void runUntil(long limitNs) {
+        while (agenda.step(limitNs)) {
+            // Each step runs one event.
+        }
+    }
+}
