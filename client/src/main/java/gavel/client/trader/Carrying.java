@@ -55,7 +55,7 @@ final class Carrying {
                 .flatMap(listing -> listing.sets().uncommitted())
                 .flatMap(List::stream)
                 .anyMatch(row ->
-                        row.isOwn() && view.age(row) > 0 && row.precedence.revision() > swept && !view.isVoid(row));
+                        row.isOwn() && view.age(row) > 0 && row.precedence.revision() > swept && !view.isBarred(row));
     }
 
     private Set<LineId> excepted(List<BidName> names) {

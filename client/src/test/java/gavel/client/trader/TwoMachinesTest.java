@@ -452,6 +452,14 @@ class TwoMachinesTest {
     }
 
     @Test
+    void evenIfThePostponementDroppedThatBooksLots() {
+        main.send(place("north", 100));
+        main.send(Way.HELD, PaperAuction.book(wish("south", 50, "")));
+        auction.postpone(500, "north");
+        assertThat(main.mistakes(again())).singleElement().asString().contains("set your book in the new listing");
+    }
+
+    @Test
     void noOtherCommandSendsAnUnconfirmedChange() {
         main.send(place(wish("north", 100, ""), wish("south", 100, "")));
         main.send(Way.UNSENT, withdraw("north"));
