@@ -23,7 +23,10 @@ record Placing(Reading reading, Row row, Place line) {
     }
 
     private Stream<Course> courses() {
-        Stream<Course> courses = standsAlready() ? repeat() : place();
+        if (reading.bookWouldChange(row.lot())) {
+            return Stream.of(Stop.MISFIT);
+        }
+        Stream<Course> courses = standsAlready() ? Stream.of(repeat()) : place();
         return reading.awaitsBook(row.lot()) ? Stream.concat(courses, Stream.of(Stop.MISFIT)) : courses;
     }
 
@@ -33,12 +36,10 @@ record Placing(Reading reading, Row row, Place line) {
     }
 
     /** "Such a row is no new instruction." If its bid is unconfirmed, giving it again is how that is sent. */
-    private Stream<Course> repeat() {
+    private Course repeat() {
         Instruction last = reading.hoped().last(line).orElseThrow();
         Send found = Send.finding(line, Map.of(line, last.bids().get(line)));
-        // Nothing resends a book.
-        boolean isInAPendingBook = last.isBook() && !reading.world().hasArrived(last);
-        return Stream.of(isInAPendingBook ? reading.sets(line, Bid.of(row)) : found.resending(List.of(last)));
+        return last.isBook() ? found : found.resending(List.of(last));
     }
 
     private Stream<Course> place() {

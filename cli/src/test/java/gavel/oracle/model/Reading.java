@@ -5,6 +5,7 @@ import gavel.oracle.model.Course.Stop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -42,7 +43,16 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
         return new Reading(given, world, terms, firm, singles);
     }
 
-    /** "While a book from your folder may yet count", a command may stop on the lots that it would change. */
+    /** "While a book from your folder may yet count, bid place, bid send and bid again stop on the lots that it would change." */
+    boolean bookWouldChange(String lot) {
+        List<Instruction> books = pending().filter(Instruction::isBook).toList();
+        Map<Place, Bid> now = withoutPendingBooks().hoped.standing();
+        return hoped.lines().stream()
+                .filter(line -> line.lot().equals(lot) && books.contains(hoped.last(line).orElseThrow()))
+                .anyMatch(line -> !Objects.equals(now.get(line), hoped.standing().get(line)));
+    }
+
+    /** Whether such a book has a row on the lot or would end a bid there, even if that changes nothing that stands. */
     boolean awaitsBook(String lot) {
         return pending()
                 .filter(Instruction::isBook)
