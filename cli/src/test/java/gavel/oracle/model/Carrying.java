@@ -19,20 +19,22 @@ record Carrying(Reading reading) {
                 .pending(reading.given().machine())
                 .filter(it -> terms.isCancelled(it) && it.bids().isEmpty() && !it.isBook())
                 .map(Instruction::place);
-        List<Instruction> unconfirmedCopies = reading.pending()
+        List<Instruction> earlierCopies = reading.world()
+.such((it, at) -> terms.takes(it) && (at.arrived() || at.folders().contains(reading.given().machine())))
                 .filter(it -> it.isCopy()
                         && reading.hoped().last(it.place()).orElseThrow().equals(it))
                 .toList();
         // It "names void bids without placing them, and exits with 1".
         Course rest = Send.NOTHING
-                .resending(unconfirmedCopies)
+                .resending(earlierCopies)
                 .warning(reading.hoped().voidBids(terms::isCancelled));
         Stream<Course> courses = Course.together(Stream.concat(
                 Stream.concat(reading.hoped().lines().stream(), withdrawn)
                         .distinct()
                         .map(this::courses),
                 Stream.of(Stream.of(rest))));
-        return Row.LOTS.stream().anyMatch(reading::awaitsBook)
+        boolean hasCutOffBook = reading.world().pending(reading.given().machine()).anyMatch(it -> it.isBook() && terms.isCancelled(it));
+        return hasCutOffBook || Row.LOTS.stream().anyMatch(reading::awaitsBook)
                 ? Stream.concat(courses, Stream.of(Stop.MISFIT))
                 : courses;
     }
@@ -50,6 +52,10 @@ record Carrying(Reading reading) {
         // An older copy does not count as given.
         if (since.stream().anyMatch(it -> !it.isCopy() || !word.isLaterThan(it))) {
             return Stream.of(Send.NOTHING);
+        }
+        if (word.isBook() && !reading.world().hasArrived(word)) {
+            // It "stops if a book from its folder was unconfirmed at the cancellation".
+            return Stream.of(Stop.MISFIT);
         }
         Instruction copy = word.copied(reading.given().step(), reading.terms(), place);
         if (copy.bids().values().stream()

@@ -163,7 +163,7 @@ public final class Judge {
                         .filter(_ -> !(isRelisted && given.command().via().staysUp())));
         Stream<Underway> refused = Stream.of(
                         new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch))
-                .filter(_ -> given.verb().instructs() && after.bars() > terms.bars());
+                .filter(_ -> after.bars() > terms.bars());
         return Stream.concat(heard.flatMap(at -> begin(given, branch, at)), refused)
                 .flatMap(underway -> end(underway, underway.start.terms()));
     }

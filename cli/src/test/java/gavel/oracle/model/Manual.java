@@ -95,11 +95,13 @@ record Manual(Reading reading) {
             return Stream.of(seal(given().rows().getFirst()));
         }
         Stream<Course> courses = switch (given().verb()) {
-            case PLACE, ADD -> reading.withOrWithoutReceipts().flatMap(Placing::courses);
+            case PLACE, ADD -> 
+// The manual does not say whether a book that a cancellation has cut off was refused.
+reading.withOrWithoutReceipts().flatMap(it -> Stream.of(it, it.withoutBooks(terms()::isCancelled))).flatMap(Placing::courses);
             case REPLACE, WITHDRAW ->
                 // The manual does not say whether a change finds the rows of an unconfirmed book.
                 reading.withOrWithoutReceipts()
-                        .flatMap(it -> Stream.of(it, it.withoutPendingBooks()))
+                        .flatMap(it -> Stream.of(it, it.withoutBooks(_ -> true)))
                         .flatMap(Changing::courses);
             case SET -> Stream.of(book());
             default -> new Carrying(reading).courses();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A command at the moment of its read, with all that it can know. */
@@ -37,16 +38,16 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
                 : Stream.of(this);
     }
 
-    /** The same, if the rows of the folder's unconfirmed books are no bids yet. */
-    Reading withoutPendingBooks() {
-        View singles = world.without(it -> it.isBook() && !world.hasArrived(it)).hoped(terms, given.machine());
-        return new Reading(given, world, terms, firm, singles);
+    /** The same, if the rows of some of the folder's unconfirmed books are no bids. */
+    Reading withoutBooks(Predicate<Instruction> which) {
+        World rest = world.without(it -> it.isBook() && !world.hasArrived(it) && which.test(it));
+        return new Reading(given, world, terms, firm, rest.hoped(terms, given.machine()));
     }
 
     /** "While a book from your folder may yet count, bid place, bid send and bid again stop on the lots that it would change." */
     boolean bookWouldChange(String lot) {
         List<Instruction> books = pending().filter(Instruction::isBook).toList();
-        Map<Place, Bid> now = withoutPendingBooks().hoped.standing();
+        Map<Place, Bid> now = withoutBooks(_ -> true).hoped.standing();
         return hoped.lines().stream()
                 .filter(line -> line.lot().equals(lot) && books.contains(hoped.last(line).orElseThrow()))
                 .anyMatch(line -> !Objects.equals(now.get(line), hoped.standing().get(line)));
