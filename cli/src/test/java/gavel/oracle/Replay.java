@@ -1,7 +1,10 @@
 package gavel.oracle;
 
 import gavel.cli.RealGround;
+import gavel.oracle.history.Answer.Verdict;
+import gavel.oracle.history.Fault;
 import gavel.oracle.history.Played;
+import gavel.oracle.history.Shown;
 import gavel.oracle.history.Step;
 import gavel.oracle.history.Step.Command;
 import gavel.oracle.history.Step.Verb;
@@ -15,6 +18,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Replays generated histories on real validators, with each command through any interface that can give it. It takes only those
@@ -40,9 +44,11 @@ final class Replay {
         for (long seed = first; seed < first + Long.parseLong(args[1]); seed++) {
             boolean calm = seed % 3 > 0;
             List<Step> history = Generator.history(Feature.parse(calm ? CALM : STORMY), seed);
-            if (Oracle.MONEY.examine(history).isEmpty()) {
+            List<Played> rehearsed =
+                    Oracle.play(history.stream().map(Replay::inRealTime).toList());
+            if (Judge.of(rehearsed).isEmpty()) {
                 List<Played> played =
-                        play(mixed(history, calm ? List.of(Via.values()) : List.of(Via.COMMAND, Via.FILE), given));
+                        play(mixed(rehearsed, calm ? List.of(Via.values()) : List.of(Via.COMMAND, Via.FILE), given));
                 Judge.of(played).ifPresent(breach -> {
                     System.out.println(Oracle.transcript(played) + breach);
                     System.exit(1);
@@ -53,6 +59,19 @@ final class Replay {
         System.exit(0);
     }
 
+    /** Real validators have the faults that last for a whole command. */
+    private static Step inRealTime(Step step) {
+        if (!(step instanceof Command it)) {
+            return step;
+        }
+        Fault fault = switch (it.fault()) {
+            case BRIEF_OUTAGE -> Fault.OUTAGE;
+            case ONLY_TIME -> Fault.LATE_READ;
+            default -> it.fault();
+        };
+        return new Command(it.machine(), it.via(), fault, it.verb(), it.rows());
+    }
+
     private static List<Played> play(List<Step> history) throws Exception {
         try (Scratch folder = new Scratch();
                 RealGround ground = new RealGround(folder.path().resolve("cluster"))) {
@@ -61,13 +80,18 @@ final class Replay {
     }
 
     /** Each instruction takes the interface that has given the fewest. */
-    private static List<Step> mixed(List<Step> history, List<Via> interfaces, Map<Via, Integer> given) {
+    private static List<Step> mixed(List<Played> rehearsed, List<Via> interfaces, Map<Via, Integer> given) {
         List<Step> mixed = new ArrayList<>();
-        for (Step step : history) {
+        Optional<List<Shown>> before = Optional.of(List.of());
+        for (Played played : rehearsed) {
+            Step step = played.step();
+            boolean changes = played.answer().verdict() == Verdict.CONFIRMED
+                    && !played.standing().equals(before);
+            before = played.standing();
             if (step instanceof Command it) {
                 boolean closed = mixed.contains(Step.Event.CLOSE);
                 List<Via> able = interfaces.stream()
-                        .filter(via -> canGive(via, it, closed))
+                        .filter(via -> canGive(via, it, closed, changes))
                         .toList();
                 Via via = it.verb().instructs()
                         ? Collections.min(able, Comparator.comparing(some -> given.getOrDefault(some, 0)))
@@ -81,7 +105,8 @@ final class Replay {
         return mixed;
     }
 
-    private static boolean canGive(Via via, Command command, boolean closed) {
+    /** @param changes whether it passed the manual's checks and changed a bid, since TypeScript has none of those checks */
+    private static boolean canGive(Via via, Command command, boolean closed, boolean changes) {
         boolean setsOrLists = command.verb() == Verb.SET || command.verb() == Verb.LIST;
         boolean isOneLine = command.rows().size() == 1
                 && command.rows().getFirst().line() > 0
@@ -93,6 +118,7 @@ final class Replay {
             case PYTHON -> setsOrLists;
             case TYPESCRIPT ->
                 !closed
+                        && (changes || command.verb() == Verb.LIST)
                         && (setsOrLists
                                 || (isOneLine && (command.verb() == Verb.PLACE || command.verb() == Verb.WITHDRAW)));
         };

@@ -20,20 +20,22 @@ record Carrying(Reading reading) {
                 .filter(it -> terms.isCancelled(it) && it.bids().isEmpty() && !it.isBook())
                 .map(Instruction::place);
         List<Instruction> earlierCopies = reading.world()
-.such((it, at) -> terms.takes(it) && (at.arrived() || at.folders().contains(reading.given().machine())))
+                .such((it, at) -> terms.takes(it)
+                        && (at.arrived()
+                                || at.folders().contains(reading.given().machine())))
                 .filter(it -> it.isCopy()
                         && reading.hoped().last(it.place()).orElseThrow().equals(it))
                 .toList();
         // It "names void bids without placing them, and exits with 1".
-        Course rest = Send.NOTHING
-                .resending(earlierCopies)
-                .warning(reading.hoped().voidBids(terms::isCancelled));
+        Course rest =
+                Send.NOTHING.resending(earlierCopies).warning(reading.hoped().voidBids(terms::isCancelled));
         Stream<Course> courses = Course.together(Stream.concat(
                 Stream.concat(reading.hoped().lines().stream(), withdrawn)
                         .distinct()
                         .map(this::courses),
                 Stream.of(Stream.of(rest))));
-        boolean hasCutOffBook = reading.world().pending(reading.given().machine()).anyMatch(it -> it.isBook() && terms.isCancelled(it));
+        boolean hasCutOffBook =
+                reading.world().pending(reading.given().machine()).anyMatch(it -> it.isBook() && terms.isCancelled(it));
         return hasCutOffBook || Row.LOTS.stream().anyMatch(reading::awaitsBook)
                 ? Stream.concat(courses, Stream.of(Stop.MISFIT))
                 : courses;
@@ -64,8 +66,7 @@ record Carrying(Reading reading) {
         }
         boolean isBid = !copy.bids().isEmpty();
         Course copied = isBid ? Send.of(copy) : new Send(List.of(copy), List.of(), Map.of(), Warning.NEVER);
-        // The manual does not say whether a book or a lot's withdrawal is one for
-        // each line.
+        // The manual does not say whether a lot's withdrawal is copied whole, or for each line.
         boolean isSure = isBid || word.place().equals(place);
         return isSure ? Stream.of(copied) : Stream.of(copied, Send.NOTHING);
     }

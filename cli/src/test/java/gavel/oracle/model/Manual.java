@@ -95,9 +95,11 @@ record Manual(Reading reading) {
             return Stream.of(seal(given().rows().getFirst()));
         }
         Stream<Course> courses = switch (given().verb()) {
-            case PLACE, ADD -> 
-// The manual does not say whether a book that a cancellation has cut off was refused.
-reading.withOrWithoutReceipts().flatMap(it -> Stream.of(it, it.withoutBooks(terms()::isCancelled))).flatMap(Placing::courses);
+            case PLACE, ADD ->
+                // The manual does not say whether a book that a cancellation has cut off was refused.
+                reading.withOrWithoutReceipts()
+                        .flatMap(it -> Stream.of(it, it.withoutBooks(terms()::isCancelled)))
+                        .flatMap(Placing::courses);
             case REPLACE, WITHDRAW ->
                 // The manual does not say whether a change finds the rows of an unconfirmed book.
                 reading.withOrWithoutReceipts()

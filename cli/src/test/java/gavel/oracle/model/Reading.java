@@ -49,8 +49,10 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
         List<Instruction> books = pending().filter(Instruction::isBook).toList();
         Map<Place, Bid> now = withoutBooks(_ -> true).hoped.standing();
         return hoped.lines().stream()
-                .filter(line -> line.lot().equals(lot) && books.contains(hoped.last(line).orElseThrow()))
-                .anyMatch(line -> !Objects.equals(now.get(line), hoped.standing().get(line)));
+                .filter(line -> line.lot().equals(lot)
+                        && books.contains(hoped.last(line).orElseThrow()))
+                .anyMatch(
+                        line -> !Objects.equals(now.get(line), hoped.standing().get(line)));
     }
 
     /** Whether such a book has a row on the lot or would end a bid there, even if that changes nothing that stands. */
