@@ -69,7 +69,7 @@ Either gives an alert while it is not what stands, until the folder gives anothe
 
 ## What is left of the size
 
-`client.trader` had 12,755 lines. The design expected about 7,000 afterwards, from a count of the features that each class mentions. That guess was wrong: it has about 9,900, and `client.legacy` gained 130.
+`client.trader` had 12,755 lines. The design expected about 7,000 afterwards, from a count of the features that each class mentions. That guess was wrong: it has about 10,000, and `client.legacy` gained 130.
 A second pass for mechanisms that the new rules no longer need found one: the search for how far a conditional change reaches below a book.
 A listing with such a change, or with a plain bid, now reads its earlier books whole. The rest of the running half is:
 
