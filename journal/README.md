@@ -24,6 +24,8 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Five limbs](wide-limbs.md) | on 512-bit vectors each column of a product is summed twice, in doubles and in longs |
 | [Cheaper arithmetic](cheaper-arithmetic.md) | savings inside the kernel that change no format |
 | **Bids, the close and the result** | |
+| [Dated entries](dated-entries.md) | new listings refuse plain, undated and conditional entries, and a mark is only a label |
+| [Late orders](late-orders.md) | an order that voids bids gets no vote from 10 s after their close |
 | [Slots and lanes](slots-and-lanes.md) | a slot is the bid's hash, and each validator has its own chain of batches |
 | [Lanes, or the leader's log](lanes-or-log.md) | lanes stay: a leader is quicker, but its death shuts everyone out |
 | [Ticks](ticks.md) | one message and one sync carry a batch, votes and acks, and the network sets the pace |
@@ -73,6 +75,10 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [JVM flags](jvm.md) | G1, and less inlining |
 | [Warming up](warm-up.md) | practice auctions after each start |
 | **Clients** | |
+| [No instruction without the time](no-instruction-without-the-time.md) | a command waits for the validators' time, and seals once |
+| [Lines from the request](lines-from-the-request.md) | the request alone decides a bid's line |
+| [The waiting desk](waiting-desk.md) | the desk waits in memory, in order, tied to what the page showed |
+| [Dead connections](dead-connections.md) | a silent connection is replaced only if a new one to the same validator opens first |
 | [The client's policy](client-policy.md) | a notice tells a dead validator from a slow cluster, and copies go in waves |
 | [Outages](outages.md) | clients pace their bids after an outage |
 | [Following a handover](following-handovers.md) | a client keeps the block that ended the old log, and asks for it only once refused |
