@@ -288,7 +288,8 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("crypto.tdh2.Tdh2", "sha.update(label.bytes());", ""),
             bug("a link to another key's bid, from the client", LINKS_LEAD_INTO_THE_CUT)
                     .on(Scene.ROUGH_MARKET)
-                    .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null"),
+                    .in("protocol.bid.Linker", "bid.bidder.key().verifyingKey()", "null")
+                    .in("protocol.bid.Linker", "bid.bidder.reader().verifyingKey()", "null"),
             bug(
                             "a link to a place that no receipt names",
                             "(" + LINKS_LEAD_INTO_THE_CUT + "|" + RESULTS_MATCH_THE_MODEL + ")")
@@ -523,7 +524,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "set(slot, standing(slot) == Standing.FUNDED ? Standing.UNFUNDED : standing(slot))"),
             bug("a vote for a retired form", RETIRED_FORMS_STAY_OUT)
                     .on(Scene.FALSE_VOUCHERS)
-                    .in("core.lane.TickInbox", "entries.isAdmissible()", "true"),
+                    .in("core.lane.TickInbox", "entries.isAdmissible(rules)", "true"),
             bug("a read of firm batches only", READS_HAVE_EVERY_RECEIPT)
                     .in(
                             "core.bidding.Lanes",
