@@ -26,6 +26,9 @@ final class Placing {
 
     private final Set<LineId> set;
 
+    /** The rows of this folder's books that have no commit, which were given all the same. */
+    private final Map<LineId, List<Word>> inOwnBooks;
+
     /** The rows of a book that may yet count. */
     private final Map<Long, Word> stagedByMark;
 
@@ -43,11 +46,13 @@ final class Placing {
 
     private final Optional<Slip> unread;
 
-    private Placing(Planner planner, String lot, List<Row> rows, Map<Integer, Step> steps) {
+    private Placing(
+            Planner planner, String lot, List<Row> rows, Map<Integer, Step> steps, Map<LineId, List<Word>> inOwnBooks) {
         this.planner = planner;
         this.view = planner.view;
         this.lot = lot;
         this.steps = steps;
+        this.inOwnBooks = inOwnBooks;
         Map<Boolean, List<Row>> byStanding = rows.stream().collect(Collectors.partitioningBy(this::standsAlready));
         byStanding.getOrDefault(true, List.of()).forEach(this::repeat);
         this.fresh = byStanding.getOrDefault(false, List.of());
@@ -71,7 +76,14 @@ final class Placing {
 
     static void plan(Planner planner, List<Wish> wishes) {
         Map<Integer, Step> steps = new TreeMap<>();
-        Rows.of(planner, wishes).forEach((lot, rows) -> new Placing(planner, lot, rows, steps).place());
+        Map<LineId, List<Word>> inOwnBooks = planner.view
+                .present()
+                .sets()
+                .uncommitted()
+                .flatMap(List::stream)
+                .filter(member -> member.isOwn() && !planner.view.isVoid(member))
+                .collect(Collectors.groupingBy(member -> member.id));
+        Rows.of(planner, wishes).forEach((lot, rows) -> new Placing(planner, lot, rows, steps, inOwnBooks).place());
         steps.values().forEach(planner::add);
     }
 
@@ -158,7 +170,12 @@ final class Placing {
         boolean isLast = line.top().filter(top -> says(top, wish)).isPresent();
         Stream<Word> elsewhere = endedElsewhere.getOrDefault(Optional.of(wish.ask()), List.of()).stream()
                 .filter(bid -> row.naming() != Naming.LINE || bid.id.equals(row.id()));
-        return !isLast && Stream.concat(line.givenBids(), elsewhere).anyMatch(bid -> says(bid, wish));
+        Stream<Word> overridden = inOwnBooks.getOrDefault(row.id(), List.of()).stream()
+                .filter(member -> line.highestRevision() > member.precedence.revision());
+        return !isLast
+                && Stream.of(line.givenBids(), elsewhere, overridden)
+                        .flatMap(bids -> bids)
+                        .anyMatch(bid -> says(bid, wish));
     }
 
     /**

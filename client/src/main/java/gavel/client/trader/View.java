@@ -322,7 +322,8 @@ final class View {
         return Stream.concat(
                 staged().entrySet().stream()
                         .filter(lot -> lots.test(lot.getKey())
-                                && lot.getValue().values().stream().anyMatch(isOfSuchASet))
+                                && lot.getValue().values().stream()
+                                        .anyMatch(isOfSuchASet.and(member -> member.mark != Word.FILLER)))
                         .map(Map.Entry::getKey),
                 bySweep);
     }

@@ -257,6 +257,19 @@ class PlacingTest {
     }
 
     @Test
+    void anEmptyBookThatMayYetCountStopsNoBidOnAnEmptyLot() {
+        main.send(Way.HELD, book());
+        assertThat(main.mistakes(place("north", 50))).isEmpty();
+    }
+
+    @Test
+    void aRowOfTheFoldersUnconfirmedBookIsStaleOnceItIsWithdrawn() {
+        main.send(Way.HELD, book(wish("north", 40, "")));
+        main.send(withdraw("north"));
+        assertThat(main.mistakes(place("north", 40))).singleElement().asString().contains("was given before");
+    }
+
+    @Test
     void noRowStandsAlreadyWhileTheFoldersBookMayYetEndIt() {
         main.send(place("south", 50));
         main.send(Way.HELD, book());
