@@ -90,7 +90,8 @@ abstract class Changing extends Sending {
             reportMany(outcome);
         } else if (outcome.bids().isEmpty()) {
             Outcome.Row row = outcome.rows().getFirst();
-            print(new Cleared(row), out -> out.println(opening(outcome) + noBid(row)));
+            String summary = opening(outcome) + "The withdrawal on " + row.step().lot() + " found no bid.";
+            printTable(outcome, table, new Cleared(row), summary);
         } else if (table.isText()) {
             printOne(outcome);
         } else {
@@ -99,21 +100,23 @@ abstract class Changing extends Sending {
     }
 
     /** What a script gets for a withdrawal that found no bid to show. */
-    record Cleared(String lot, String line, OwnBid.State state) {
+    record Cleared(String lot, String line, State state) {
+        enum State {
+            NO_BID,
+            UNCONFIRMED,
+            REFUSED
+        }
+
         Cleared(Outcome.Row row) {
             this(
                     row.step().lot(),
                     row.step().line(),
                     switch (row.verdict()) {
-                        case DONE -> OwnBid.State.WITHDRAWN;
-                        case UNCONFIRMED -> OwnBid.State.UNCONFIRMED;
-                        default -> OwnBid.State.REFUSED;
+                        case DONE -> State.NO_BID;
+                        case UNCONFIRMED -> State.UNCONFIRMED;
+                        case REFUSED, OVERRIDDEN, WAITING, LEFT_OUT -> State.REFUSED;
                     });
         }
-    }
-
-    private static String noBid(Outcome.Row row) {
-        return "The withdrawal on " + row.step().lot() + " found no bid.";
     }
 
     @Command(
