@@ -8,7 +8,6 @@ import gavel.client.Client;
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
-import gavel.client.trader.OwnBid;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
@@ -90,7 +89,8 @@ abstract class Changing extends Sending {
             reportMany(outcome);
         } else if (outcome.bids().isEmpty()) {
             Outcome.Row row = outcome.rows().getFirst();
-            String summary = opening(outcome) + "The withdrawal on " + row.step().lot() + " found no bid.";
+            String summary =
+                    opening(outcome) + "The withdrawal on " + row.step().lot() + " found no bid.";
             printTable(outcome, table, new Cleared(row), summary);
         } else if (table.isText()) {
             printOne(outcome);
