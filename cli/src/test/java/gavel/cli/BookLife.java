@@ -106,9 +106,16 @@ final class BookLife {
         }
     }
 
+    /** A folder whose own book is unconfirmed is told to set one instead. */
     private void again(Path folder) {
-        assertThat(player.run(folder, "bid again").err()).as(player::story).doesNotContain("Not ");
-        waits = false;
+        Ran ran = player.run(folder, "bid again");
+        if (ran.exit() == Exit.BAD_INPUT.code()) {
+            assertThat(ran.err()).as(player::story).contains("nothing was sent: a book from this folder");
+            set(folder, Set.of());
+        } else {
+            assertThat(ran.err()).as(player::story).doesNotContain("Not ");
+            waits = false;
+        }
     }
 
     private <T> T pick(List<T> options) {
