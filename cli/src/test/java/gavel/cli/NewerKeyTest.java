@@ -87,6 +87,22 @@ class NewerKeyTest {
         assertThat(standing(player, older)).containsExactlyInAnyOrder("north 50", "south ?");
     }
 
+    /** A folder leaves a large book on its disk once a later one has ended it. */
+    @Test
+    void theOlderKeyAloneBringsBackNoRowOfALargeEarlierBook() throws IOException {
+        Player player = player("peat");
+        Path older = player.bareKey(player.home);
+        var _ = AccountFolder.open(player.home).addKey();
+        player.run(player.home, "bid set " + venue.file("lot,amount\nnorth,190\n" + "east,70\n".repeat(1_000)));
+        player.run(older, "bid list");
+        player.run(older, "bid set " + venue.file("lot,amount\nsouth,60"));
+
+        var stale = player.run(older, "bid place north 190");
+
+        assertThat(stale.err()).as(player::story).contains("cannot tell", "--allow unread");
+        assertThat(standing(player, older)).containsExactly("south 60");
+    }
+
     private static void place(Bids bids, String lot, int euros) {
         var wish = Wish.of(lot, new Money(euros * 100L), Optional.empty(), "");
         var _ = bids.place(List.of(wish), false, Progress.NONE);
@@ -94,7 +110,7 @@ class NewerKeyTest {
 
     private static Player player(String name) {
         return new Player(
-                venue, name, 10_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
+                venue, name, 1_000_000, Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS));
     }
 
     private static List<String> standing(Player player, Path machine) {

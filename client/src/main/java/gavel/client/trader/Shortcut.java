@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,9 +69,9 @@ final class Shortcut {
      * @param names the marks that its reference can have
      */
     boolean mayHaveLeftOut(Wish wish, List<Line> lines, Set<Long> names) {
-        long words = hash(wish.lot(), wish.ask());
-        return lines.stream().anyMatch(line -> said.has(with(words, line)))
-                && (wish.reference().isEmpty() || names.stream().anyMatch(name -> said.has(with(words, name))));
+        return LongStream.of(hash(wish.lot(), Optional.of(wish.ask())), hash(wish.lot(), Optional.empty()))
+                .anyMatch(words -> lines.stream().anyMatch(line -> said.has(with(words, line)))
+                && (wish.reference().isEmpty() || names.stream().anyMatch(name -> said.has(with(words, name)))));
     }
 
     /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
@@ -81,12 +82,10 @@ final class Shortcut {
             switch (fact) {
                 case Fact.Sealed it
                 when isSwept(it.entry(), revision) ->
-                    it.amount()
-                            .ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
+                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
                 case Fact.Found it
                 when isSwept(it.entry(), revision) ->
-                    it.amount()
-                            .ifPresent(ask -> hashes(it.entry(), it.lot(), ask).forEach(hashes));
+                    hashes(it.entry(), it.lot(), it.amount()).forEach(hashes);
                 default -> kept.add(fact);
             }
         }
@@ -108,9 +107,9 @@ final class Shortcut {
         return entry.isMember(0) && entry.revision(0) < revision;
     }
 
-    private static LongStream hashes(Entries row, String lot, Ask ask) {
+    private static LongStream hashes(Entries row, String lot, Optional<Ask> ask) {
         long words = hash(lot, ask);
-        return LongStream.of(with(words, row.mark(0)), with(words, row.line(0, Digest.ZERO)));
+        return row.isWithdrawal(0) ? LongStream.empty() : LongStream.of(with(words, row.mark(0)), with(words, row.line(0, Digest.ZERO)));
     }
 
     private static long with(long hash, long name) {
@@ -121,7 +120,9 @@ final class Shortcut {
         return with(~hash, line.toString().hashCode());
     }
 
-    private static long hash(String lot, Ask ask) {
-        return (lot.hashCode() * 0x9E3779B97F4A7C15L + ask.price().cents()) * 0xBF58476D1CE4E5B9L + ask.mw();
+    /** @param ask empty for a bid that the folder cannot read, which may have had any */
+    private static long hash(String lot, Optional<Ask> ask) {
+        long ofLot = lot.hashCode() * 0x9E3779B97F4A7C15L;
+        return ask.map(it -> (ofLot + it.price().cents()) * 0xBF58476D1CE4E5B9L + it.mw()).orElse(ofLot);
     }
 }
