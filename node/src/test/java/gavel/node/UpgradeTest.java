@@ -4,11 +4,15 @@ import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import gavel.client.Bidding;
 import gavel.client.Client;
+import gavel.client.Exchange;
+import gavel.client.Fate;
 import gavel.client.Network;
 import gavel.client.clock.Times;
 import gavel.client.exchange.Handover;
 import gavel.core.message.LogMessage;
+import gavel.crypto.sign.SigningKey;
 import gavel.node.keys.KeyFolder;
 import gavel.node.watch.Doctor;
 import gavel.node.watch.Finding;
@@ -16,13 +20,21 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.Roster;
+import gavel.protocol.bid.Revision;
+import gavel.protocol.bid.Sealer;
+import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +75,47 @@ class UpgradeTest {
                 .list(listing, List.of(new Money(100)))
                 .join();
         assertThat(client.reader().auction("day").join().rules()).isEqualTo(Edition.NEWEST);
+    }
+
+    @Test
+    void validatorsRestartOneAtATimeDuringBiddingAndLoseNoBid() throws Exception {
+        SecureRandom random = new SecureRandom();
+        SigningKey anna = SigningKey.generate(random);
+        Client client = network.client();
+        Exchange exchange = client.exchange(LocalRoster.EXCHANGE);
+        var enrolment = new Instruction.Enrolment("anna", anna.verifyingKey(), Optional.empty());
+        exchange.order(new Instruction.Enrol(List.of(enrolment))).join();
+        long closeNs = Times.nowNs() + Duration.ofHours(1).toNanos();
+        exchange.list(new Listing("day", closeNs, List.of(Listing.Lot.named("north"))), List.of(new Money(100)))
+                .join();
+        var day = client.reader().auction("day").join();
+        Bidding bidding = client.bidding(day.id(), closeNs, 0);
+        List<CompletableFuture<Fate>> fates = new CopyOnWriteArrayList<>();
+        Runnable bid = () -> {
+            var value = Sealer.Value.onNewLine(
+                    new Sealer.Bidder(anna, 0), 0, Revision.EARLIEST, new Money(5), Money.ZERO, random);
+            fates.addAll(bidding.send(bidding.sealer().seal(List.of(value), random)));
+        };
+
+        try (var bidder = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = bidder.scheduleWithFixedDelay(bid, 0, 20, TimeUnit.MILLISECONDS);
+            for (int at = 0; at < nodes.size(); at++) {
+                nodes.get(at).close();
+                Node node = Node.start(roster.config(at + 1));
+                nodes.set(at, node);
+                await(
+                        "all vote again",
+                        () -> node.health().ready() && node.health().voting() == nodes.size());
+                bid.run();
+                assertThat(fates).allMatch(fate -> fate.join() instanceof Fate.Acknowledged);
+            }
+        }
+
+        assertThat(fates).allMatch(fate -> fate.join() instanceof Fate.Acknowledged);
+        var held = client.reader()
+                .entries(day, "anna", anna, List.of(), Duration.ofSeconds(30))
+                .join();
+        assertThat(held.entries().count()).isEqualTo(fates.size());
     }
 
     @Test

@@ -109,7 +109,10 @@ final class Placing {
         planner.depositFor(wish).ifPresent(deposit -> {
             Optional<Slip> further = doubled(row, line)
                     .map(other -> Slip.about(Slip.Kind.FURTHER, othersId, wish.mistake("amount", beside(wish, other))));
-            List<Slip> slips = Stream.of(further.stream(), planner.slips(wish, deposit), unread.or(() -> unreadOn(line, wish)).stream())
+            List<Slip> slips = Stream.of(
+                            further.stream(),
+                            planner.slips(wish, deposit),
+                            unread.or(() -> unreadOn(line, wish)).stream())
                     .flatMap(some -> some)
                     .toList();
             Optional<Ask> ask = Optional.of(wish.ask());
@@ -216,8 +219,9 @@ final class Placing {
                 .filter(bid -> bid.amount.isEmpty() && !line.top().equals(Optional.of(bid)))
                 .filter(bid -> view.references().fits(bid, wish.reference()))
                 .findAny()
-                .map(_ -> "a bid on %s was withdrawn or replaced, and the folder cannot read its amount, so it cannot tell whether this is that bid. If the account has a newer key, add its file"
-                        .formatted(lot))
+                .map(_ ->
+                        "a bid on %s was withdrawn or replaced, and the folder cannot read its amount, so it cannot tell whether this is that bid. If the account has a newer key, add its file"
+                                .formatted(lot))
                 .map(why -> Slip.about(Slip.Kind.UNREAD, why, why));
     }
 

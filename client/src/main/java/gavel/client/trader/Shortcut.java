@@ -71,7 +71,8 @@ final class Shortcut {
     boolean mayHaveLeftOut(Wish wish, List<Line> lines, Set<Long> names) {
         return LongStream.of(hash(wish.lot(), Optional.of(wish.ask())), hash(wish.lot(), Optional.empty()))
                 .anyMatch(words -> lines.stream().anyMatch(line -> said.has(with(words, line)))
-                && (wish.reference().isEmpty() || names.stream().anyMatch(name -> said.has(with(words, name)))));
+                        && (wish.reference().isEmpty()
+                                || names.stream().anyMatch(name -> said.has(with(words, name)))));
     }
 
     /** Call it once the book with this revision has its receipt, and the cache has been flushed. Returns whether it left anything out. */
@@ -109,7 +110,9 @@ final class Shortcut {
 
     private static LongStream hashes(Entries row, String lot, Optional<Ask> ask) {
         long words = hash(lot, ask);
-        return row.isWithdrawal(0) ? LongStream.empty() : LongStream.of(with(words, row.mark(0)), with(words, row.line(0, Digest.ZERO)));
+        return row.isWithdrawal(0)
+                ? LongStream.empty()
+                : LongStream.of(with(words, row.mark(0)), with(words, row.line(0, Digest.ZERO)));
     }
 
     private static long with(long hash, long name) {
@@ -123,6 +126,7 @@ final class Shortcut {
     /** @param ask empty for a bid that the folder cannot read, which may have had any */
     private static long hash(String lot, Optional<Ask> ask) {
         long ofLot = lot.hashCode() * 0x9E3779B97F4A7C15L;
-        return ask.map(it -> (ofLot + it.price().cents()) * 0xBF58476D1CE4E5B9L + it.mw()).orElse(ofLot);
+        return ask.map(it -> (ofLot + it.price().cents()) * 0xBF58476D1CE4E5B9L + it.mw())
+                .orElse(ofLot);
     }
 }

@@ -31,6 +31,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 public class BookTest {
     private static final VerifyingKey KEY = ACCOUNT.key().verifyingKey();
@@ -47,11 +49,12 @@ public class BookTest {
         return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), true, rules, salt, PagedRows.Overflow.NONE);
     }
 
-    @Test
-    void inAnyOrderAndWithCopiesAKeyHoldsWhatTheRulesLeaveStanding() {
+    @ParameterizedTest
+    @EnumSource(names = {"V5", "V6"})
+    void inAnyOrderAndWithCopiesAKeyHoldsWhatTheRulesLeaveStanding(Edition rules) {
         List<Entries> entries = rivals();
         for (int round = 0; round < 200; round++) {
-            Book fresh = emptyBook(round);
+            Book fresh = emptyBook(rules, round);
             Set<Entries> counted = new HashSet<>();
             for (int step = 0; step < 30; step++) {
                 Entries entry = entries.get(random.nextInt(entries.size()));
@@ -66,11 +69,12 @@ public class BookTest {
         }
     }
 
-    @Test
-    void itHoldsEnoughForWhicheverDoubtsTheCutKeepsAndIsExactOnceTheyAreCertain() {
+    @ParameterizedTest
+    @EnumSource(names = {"V5", "V6"})
+    void itHoldsEnoughForWhicheverDoubtsTheCutKeepsAndIsExactOnceTheyAreCertain(Edition rules) {
         List<Entries> entries = rivals();
         for (int round = 0; round < 200; round++) {
-            Book fresh = emptyBook(round);
+            Book fresh = emptyBook(rules, round);
             Set<Entries> certain = new HashSet<>();
             List<Entries> doubts = new ArrayList<>();
             for (int step = 0; step < 20; step++) {

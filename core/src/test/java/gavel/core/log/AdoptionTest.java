@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** An upgraded cluster: 7 validators in two shards, of which 5 are a quorum and 2 may lie. */
@@ -87,8 +88,10 @@ class AdoptionTest {
         Ledger ledger = new Ledger(market.cluster);
         Stream.of(
                         market.order(market.list("before")),
-                        adoption(),
+                        adoption(Edition.V5),
                         market.order(market.list("after")),
+                        adoption(Edition.V6),
+                        market.order(market.list("last")),
                         market.order(Market.enrol("alice", 1)),
                         market.close("before", 0),
                         market.close("before", 1),
@@ -97,33 +100,34 @@ class AdoptionTest {
         Ledger restored = new Ledger(market.cluster);
         restored.restore(Snapshot.of(ledger.snapshot().pages()));
         assertEachKeepsItsRules(restored);
-        assertThat(restored.wants(adoption())).isFalse();
+        assertThat(restored.wants(adoption(Edition.V6))).isFalse();
         assertThat(restored.snapshot().pages())
                 .containsExactlyElementsOf(ledger.snapshot().pages());
     }
 
-    @Test
-    void aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules() {
-        Market next = market.with(market.next(1).cluster.roster().under(Edition.V4));
+    @ParameterizedTest
+    @CsvSource({"V4, V5", "V4, V6", "V5, V6"})
+    void aSuccessorRefusesTheNewStateAsTheOldReleaseDoesUntilItHasTheRules(Edition old, Edition adopted) {
+        Market next = market.with(market.next(1).cluster.roster().under(old));
         Ledger ledger = new Ledger(market.cluster);
-        ledger.apply(List.of(adoption()));
+        ledger.apply(List.of(adoption(adopted)));
         ledger.apply(List.of(market.order(Instruction.HandOver.to(next.cluster))));
         Instruction page = market.inheritance(ledger).getFirst();
 
         Ledger heir = new Ledger(next.cluster);
         assertThat(heir.judge(next.order(page))).isEqualTo(new Outcome.Refused(Refusal.BAD_INHERITANCE, ""));
-        heir.apply(List.of(adoption()));
+        heir.apply(List.of(adoption(adopted)));
         assertThat(heir.judge(next.order(page))).isEqualTo(new Outcome.Applied());
     }
 
-    private Command adoption() {
-        return new Command.AdoptRules(Edition.V5, market.certify(0, Command.AdoptRules.statement(Edition.V5)));
+    private Command adoption(Edition rules) {
+        return new Command.AdoptRules(rules, market.certify(0, Command.AdoptRules.statement(rules)));
     }
 
     private void assertEachKeepsItsRules(Ledger ledger) {
-        assertThat(List.of("before", "after"))
+        assertThat(List.of("before", "after", "last"))
                 .map(name -> AuctionInfo.of(ledger, market.id(name)).rules())
-                .containsExactly(Edition.V4, Edition.V5);
+                .containsExactly(Edition.V4, Edition.V5, Edition.V6);
     }
 
     private Outcome order(LogNet net, Instruction instruction) {
