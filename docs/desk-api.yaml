@@ -317,13 +317,14 @@ components:
     Change:
       description: A replacement or a withdrawal that has no receipt.
       type: object
-      required: [slot, withdrawal, failed]
+      required: [slot, withdrawal, failed, inSet]
       properties:
         slot: {$ref: "#/components/schemas/Digest"}
         withdrawal: {type: boolean}
         amount: {$ref: "#/components/schemas/Money"}
         quantity: {type: integer}
         failed: {type: boolean}
+        inSet: {description: Whether it is part of a book or another set., type: boolean}
         reason: {type: string}
     Caveats:
       description: With a `doubt` the answer may be out of date. The `alerts` say what the trader has to put right.

@@ -10,6 +10,9 @@ Once the page had caught up, its preview offered the line's new bid too.
 **Fix.** Every action of the dialog and of a preview names a lot and a line, and carries the slots that the page showed. Nothing is sent unless the line still has that bid, or the same words sealed again.
 A dialog whose bid has changed lists the lot's bids, and the trader picks one.
 
+The first fix also took a pending change for the same bid. By reading, that could be a book's row with another step, whose commit had no receipt yet. The dialog now sends nothing until that is settled.
+The reading was prompted by one failure of the browser test on a machine at a load of 80, which left no trace of what the page had said. It did not come back in 22 tries, so its cause is not known.
+
 **Cost.** A withdrawal from a file now stops for a new amount too, and takes a second preview.
 
-**Tests.** `desk-megawatts.test.ts` and `meant.test.ts`.
+**Tests.** `desk-megawatts.test.ts`, `pin.test.ts` and `meant.test.ts`.

@@ -128,7 +128,7 @@ test("an open dialog takes nothing from the step that another machine's book put
   assert.ok((await button(desk, "Replace").isDisabled()) && (await button(desk, "Withdraw").isDisabled()));
   await press(desk, "20 MW at 20.00");
   await press(desk, "Withdraw");
-  await see(desk, "The withdrawal of 20 MW at 20.00");
+  assert.match(await desk.locator(".answer .bar").innerText(), /^The withdrawal of 20 MW at 20.00/);
   assert.deepEqual(await market.standing("hydro", auction), ["first 40.00", "first 9.00"]);
   await market.gavel("exchange", "cancel", "moved", "--reason", "Done");
 });

@@ -52,7 +52,15 @@ export interface OwnBid {
   status?: RowStatus;
   reason?: Reason;
   /** A later instruction for it that has no receipt. */
-  change?: { slot: Hex; withdrawal: boolean; amount?: string; quantity?: number; failed: boolean; reason?: Reason };
+  change?: {
+    slot: Hex;
+    withdrawal: boolean;
+    amount?: string;
+    quantity?: number;
+    failed: boolean;
+    inSet: boolean;
+    reason?: Reason;
+  };
   remark?: string;
 }
 

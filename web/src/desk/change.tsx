@@ -1,10 +1,11 @@
 /** The dialog that replaces or withdraws a bid. */
 import { useEffect, useRef } from "preact/hooks";
 import { Notice } from "../ui/parts.tsx";
-import { type Auction, type Form, type OwnBid, type Row, stands, waits } from "./api.ts";
+import { type Auction, type Form, type OwnBid, type Row, waits } from "./api.ts";
 import { inCurves } from "./curves.ts";
 import { fieldsOf } from "./entering.tsx";
 import { isAnswered, type Sent } from "./instructions.ts";
+import { pending, pin } from "./pin.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask } from "./words.ts";
 
@@ -24,36 +25,17 @@ interface Props {
   onClose(): void;
 }
 
-/** The trader's latest word, if it is a replacement that may yet count. */
-const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
-
 export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPick, onClose }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
   const name = { lot: bid.lot, line: bid.line };
-  const isNamed = ({ lot, line }: Pick<Row, "lot" | "line">) => lot === bid.lot && line === bid.line;
   const meant = pending(bid) ?? bid;
-  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
-  // New amounts leave a bid the same bid, so the dialog's actions may follow those that the page itself shows.
-  const repriced = sent.filter(
-    (each) =>
-      each.kind === "replace" &&
-      (each.answer ? each.answer.atMs > shownMs && each.answer.outcome.conclusion !== "needs_attention" : !each.error),
-  );
-  const own = repriced.flatMap(({ rows }) => rows).findLast(isNamed);
-  const isOwn = (now: OwnBid) =>
-    repriced.some(({ answer }) => answer?.outcome.rows.some((row) => row.bid?.slot === now.slot));
-  const same = onLot.find(
-    (now) =>
-      isNamed(now) &&
-      waits(now) === waits(bid) &&
-      (isOwn(now) || (now.reference === bid.reference && ask(pending(now) ?? now) === ask(meant))),
-  );
+  const { onLot, mayBeMoving, own, tie } = pin(bid, shownMs, bids, sent);
   const behindBook = sent.some((each) => each.kind === "book" && !isAnswered(each));
-  // The table is some seconds old, so the desk checks too.
   const give = (kind: Form["kind"], row: Row) => {
-    const shown = same ? [same.slot, ...(same.change && !same.change.failed ? [same.change.slot] : [])] : [];
-    onSend({ kind, rows: [row], shown, after: repriced.map(({ id }) => id) });
+    if (tie) {
+      onSend({ kind, rows: [row], ...tie });
+    }
     dialog.current?.close();
   };
   return (
@@ -71,19 +53,25 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
         <h2 id="change">
           Your bid{bid.amount && ` of ${ask(bid)}`} on {bid.lot} in {auction.name}
         </h2>
-        {same && !own && meant !== bid && <Notice tone="wait">Your change to {ask(meant)} has no receipt yet.</Notice>}
-        {same && own && (
+        {tie && !own && meant !== bid && <Notice tone="wait">Your change to {ask(meant)} has no receipt yet.</Notice>}
+        {tie && own && (
           <Notice tone="wait">
             You have since changed it to {own.quantity && `${own.quantity} MW at `}
             {own.amount}. This comes after that.
           </Notice>
         )}
-        {same && behindBook && (
+        {tie && behindBook && (
           <Notice tone="wait">
             A book that you gave earlier goes first. If it changes this bid, nothing is sent from here.
           </Notice>
         )}
-        {!same && (
+        {mayBeMoving && (
+          <Notice tone="wait">
+            A book that has no receipt yet changes the steps on {bid.lot}, so this line may hold another by now. Wait
+            for its receipt, or set a book.
+          </Notice>
+        )}
+        {!tie && !mayBeMoving && (
           <Notice tone="wait">
             That has changed since you opened this.{" "}
             {onLot.length === 0 ? `You now have no bid on ${bid.lot}.` : `Choose the bid that you mean on ${bid.lot}:`}
@@ -121,10 +109,10 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
         </div>
         <p class="muted">A new amount ranks as a new bid. A withdrawn bid is still revealed after the close.</p>
         <div class="buttons">
-          <button type="submit" class="primary" disabled={!same}>
+          <button type="submit" class="primary" disabled={!tie}>
             {waits(bid) ? "Place again" : "Replace"}
           </button>
-          <button type="button" disabled={!same} onClick={() => give("withdraw", name)}>
+          <button type="button" disabled={!tie} onClick={() => give("withdraw", name)}>
             Withdraw
           </button>
           <button type="button" onClick={() => dialog.current?.close()}>

@@ -242,7 +242,8 @@ final class LineView {
                         word.amount.flatMap(Ask::quantity),
                         isOut(word),
                         word.against,
-                        word.slot));
+                        word.slot,
+                        word.isInSet()));
     }
 
     private State state(Word word, int at) {

@@ -58,6 +58,7 @@ public record OwnBid(
      * @param amount a replacement's, if it can be read
      * @param failed it never counts. Otherwise it is pending
      * @param reason why it was refused, or has not been taken so far
+     * @param inSet whether it is part of a book or another set, which may put another step on the line
      */
     public record Change(
             boolean withdrawal,
@@ -65,7 +66,8 @@ public record OwnBid(
             Optional<Integer> quantity,
             boolean failed,
             Optional<Reason> reason,
-            Digest slot) {}
+            Digest slot,
+            boolean inSet) {}
 
     /** Names its line. */
     public BidName name() {

@@ -1,0 +1,48 @@
+/** Ties an instruction that has no preview to the bid that the trader chose. */
+import { type OwnBid, type Row, stands, waits } from "./api.ts";
+import type { Sent } from "./instructions.ts";
+import { ask, isNumbered } from "./words.ts";
+
+/** The trader's latest word, if it is a replacement that may yet count. */
+export const pending = ({ change }: OwnBid) => (change && !change.failed && !change.withdrawal ? change : undefined);
+
+/**
+ * @param bid as the page showed it. Its line may have gone to another bid since
+ * @param shownMs when the page had asked for that
+ * @param bids all of the account's, as they are now
+ * @param sent what the desk was given lately, which the table may not show yet
+ */
+export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) {
+  const isNamed = ({ lot, line }: Pick<Row, "lot" | "line">) => lot === bid.lot && line === bid.line;
+  const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
+  const now = onLot.find(isNamed);
+  // New amounts leave a bid the same bid, so an action may follow those that the page itself shows.
+  const repriced = sent.filter(
+    ({ kind, answer, error }) =>
+      kind === "replace" &&
+      (answer ? answer.atMs > shownMs && answer.outcome.conclusion !== "needs_attention" : !error),
+  );
+  const isOwn = repriced.some(({ answer }) => answer?.outcome.rows.some((row) => now && row.bid?.slot === now.slot));
+  const change = now?.change?.failed ? undefined : now?.change;
+  const isSame =
+    now !== undefined &&
+    waits(now) === waits(bid) &&
+    (isOwn || (now.reference === bid.reference && ask(pending(now) ?? now) === ask(pending(bid) ?? bid)));
+  // A book may be moving this step away, and another onto its line.
+  const mayBeMoving =
+    change?.inSet === true &&
+    isNumbered(bid.line) &&
+    onLot.length > 1 &&
+    (change.withdrawal || ask(change) !== ask(now));
+  return {
+    onLot,
+    mayBeMoving,
+    /** The page's own latest row for it, which the bid does not show. */
+    own: repriced.flatMap(({ rows }) => rows).findLast(isNamed),
+    /** Absent if nothing may be sent. The table is some seconds old, so the desk checks too. */
+    tie:
+      isSame && !mayBeMoving
+        ? { shown: change ? [now.slot, change.slot] : [now.slot], after: repriced.map(({ id }) => id) }
+        : undefined,
+  };
+}

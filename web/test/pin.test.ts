@@ -1,0 +1,36 @@
+/** What the desk's dialog may send while a change to its line has no receipt. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { OwnBid } from "../src/desk/api.ts";
+import { pin } from "../src/desk/pin.ts";
+
+const step = (line: string, amount: string, quantity: number): OwnBid => ({
+  slot: `slot ${line}`,
+  lot: "first",
+  line,
+  amount,
+  quantity,
+  deposit: "0.00",
+  reference: "",
+  state: "acknowledged",
+});
+
+function tieWhile(change: Partial<OwnBid["change"]>) {
+  const bid: OwnBid = {
+    ...step("2", "25.00", 50),
+    state: "unconfirmed",
+    change: { slot: "pending", withdrawal: false, failed: false, inSet: false, ...change },
+  };
+  return pin(bid, 0, [step("1", "35.00", 70), bid], []).tie?.shown;
+}
+
+test("it follows a single change, and passes over one that has failed", () => {
+  assert.deepEqual(tieWhile({ amount: "20.00", quantity: 50 }), ["slot 2", "pending"]);
+  assert.deepEqual(tieWhile({ amount: "20.00", quantity: 50, failed: true }), ["slot 2"]);
+});
+
+test("it sends nothing while a book may be moving the step, but does if that leaves it as it is", () => {
+  assert.equal(tieWhile({ amount: "35.00", quantity: 70, inSet: true }), undefined);
+  assert.equal(tieWhile({ withdrawal: true, inSet: true }), undefined);
+  assert.deepEqual(tieWhile({ amount: "25.00", quantity: 50, inSet: true }), ["slot 2", "pending"]);
+});
