@@ -7,7 +7,7 @@ The reader was a model that wrote none of the change. It worked mostly by readin
 It asked of each changed or deleted test whether the new ending follows from the manual, whether a wrong outcome passes, and whether a fault or a behaviour that remains had lost its test.
 
 It read the differences in the written histories, the oracle's tests and transcripts, the tests of `core`, `protocol`, `node`, `sim`, `rehearsal` and `cli`, most of `client`'s, `web/test` and `python/tests`.
-Of `DatingTest` and `RemaindersTest`, which were deleted, it read only the cases' names. It did not read the oracle's model, or most of the new `PlacingTest`, `ChangingTest`, `EarlierBidsTest` and `TimingTest`.
+Of the deleted `DatingTest` it read only the cases' names. It did not read the oracle's model, or most of the new `PlacingTest`, `ChangingTest`, `EarlierBidsTest` and `TimingTest`.
 
 No changed ending pays what was not last meant without a refusal or a warning. The fault tests whose times changed, `HeldBarsTest` and `LostQuorumTest`, follow the [new limit](late-orders.md) and test both sides of it.
 
@@ -31,7 +31,14 @@ Two histories on slow lines used to pass at once, and now stop with 2 and pass w
 | two keys, the older alone reads nothing | Links join only bids with one seed, in Java and TypeScript. Lines and marks hash no amount. | holds, unless the revoked key was the last one added to the folder. `cryptography.md` now says so, and `wire-format.md` had lacked the seed |
 | two keys, the rest of the client | What a folder does with an amount that it can no longer read. | [a withdrawn bid came back](bugs/older-key-brings-back-a-withdrawn-bid.md). Fixed |
 | V6 takes no undated or conditional entry | A validator stores another's uncertified batch in one place, which checks the forms under the listing's own rules. It votes only for what it has stored. The audit checks the cut. | holds |
-| old logs replay unchanged | An auction's rules follow from the height of its listing. A snapshot gains a field only once V6 is adopted. The refusal that was removed came last, and was never logged. | holds. `ReleasesTest` was not run for this reading |
+| old logs replay unchanged | An auction's rules follow from the height of its listing. A snapshot gains a field only once V6 is adopted. The refusal that was removed came last, and was never logged. | holds, and `ReleasesTest` passes |
 
-One delay remains. A suspension or revocation that is overdue for one close also waits for that close's first cut before it acts on later auctions, and so does its repeat.
+## What is left
+
+Neither of these was run.
+
+Only `bid again` waits for a quorum's word of a cancellation. So seven liars can still pass off a settled auction as a cancelled listing of a later one with its name.
+The checks on new bids then stop a file whose row had been replaced or withdrawn there, and the liars may notice that nothing comes.
+
+A suspension or revocation that is overdue for one close also waits for that close's first cut before it acts on later auctions, and so does its repeat.
 With a log that has its quorum and no shard that can cut, it can miss a later close in that way.
