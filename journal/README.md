@@ -130,6 +130,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Checks, each by a model that wrote none of the code** | |
+| [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
 | [The promises](promise-check.md) | the first check of the promises under faults |
 | [The secrecy argument](secrecy-review.md) | the argument, read against the code |
 | [The protocol of ticks](tick-review.md) | the safety of votes, acks and stamps |
