@@ -198,6 +198,19 @@ class MegawattBidsTest {
     }
 
     @Test
+    void aRowThatGivesOnlyTheLineOfAReferenceKeepsThatReference() {
+        list("limit");
+        gives(0, "bid place hour 5 --quantity 1 --reference peak");
+        String line = gives(0, "bid list").out().replaceAll("(?s).* (\\w{32})\\s.*", "$1");
+        Path first = desk;
+        useBareKey();
+        gives(0, "bid set " + venue.file("lot,amount,quantity,line\nhour,6,1," + line));
+
+        desk = first;
+        assertThat(gives(0, "bid withdraw peak").out()).contains("1 MW at 6.00 on hour: withdrawn");
+    }
+
+    @Test
     void aBookThatIsCommittedAfterALaterOneIsToldSoAndNoneOfItStands() {
         list("limit");
         Client client = venue.client();

@@ -127,7 +127,8 @@ record Form(
                     text(reference),
                     text(line),
                     number,
-                    delivery.orElse(Map.of()));
+                    delivery.orElse(Map.of()),
+                    text(slot));
         }
 
         private Repricing repricing() {

@@ -88,7 +88,7 @@ record BidRow(
                 .column("state", bid -> table.isText() ? inWords(bid) : bid.describe())
                 .column("stamp", bid -> bid.rank().map(rank -> Words.stamp(rank.stampNs())))
                 .column("slot", bid -> table.slot(bid.slot()))
-                .column("line", bid -> table.isText() ? shortLine(bid) : bid.line());
+                .column("line", OwnBid::line);
     }
 
     /** For people, to whom a bid that counts and has a change in doubt must not look like one that never arrived. */
@@ -133,11 +133,6 @@ record BidRow(
     static String named(Optional<Money> amount, Optional<Integer> quantity, String lot) {
         return quantity.map(mw -> mw + " MW at ").orElse("")
                 + amount.map(Money::toString).orElse("a bid") + " on " + lot;
-    }
-
-    /** A line that follows from a reference is 32 digits, which crowd a terminal. They are needed only without its text. */
-    private static String shortLine(OwnBid bid) {
-        return Line.parse(bid.line()).number().isPresent() || bid.reference().isEmpty() ? bid.line() : "other";
     }
 
     private static Optional<OwnBid.Change> pending(OwnBid bid) {

@@ -5,6 +5,7 @@ import gavel.client.Futures;
 import gavel.client.clock.Moment;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid.State;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -267,19 +269,24 @@ public final class Bids {
         return auction.look(view -> {
             Set<String> awaitingACommit =
                     view.lotsAwaitingACommit(Word::isOwn, _ -> true).collect(Collectors.toSet());
+            Set<VerifyingKey> voidKeys = barred ? auction.survey.barred() : Set.of();
+            Predicate<OwnBid> isVoid = bid -> !voidKeys.isEmpty() && view.present().in(bid.slot())
+                    .filter(word -> voidKeys.contains(word.entry.key(0)))
+                    .isPresent();
             List<OwnBid> bids = Stream.concat(
                             view.bids().stream()
                                     .map(bid -> bid.answering(
                                             "",
                                             bid.state() == State.ACKNOWLEDGED
-                                                    && (barred || awaitingACommit.contains(bid.lot())))),
+                                                    && (barred || awaitingACommit.contains(bid.lot()))))
+.map(bid -> isVoid.test(bid) ? bid.barred() : bid),
                             auction.stores(view)
                                     .flatMap(store -> store.outageEntries().unsent()))
                     .toList();
             Caveats caveats = auction.caveats(view, reading, outageAlerts(view), notes)
                     .orInDoubt(pendingBook(view))
                     .orInDoubt(unshownWithdrawal(view, bids));
-            return new Statement(view.auction(), bids, view.earlier(), auction.exposure(view), caveats);
+            return new Statement(view.auction(), bids, view.earlier(), auction.exposure(view).filter(_ -> !barred), caveats);
         });
     }
 

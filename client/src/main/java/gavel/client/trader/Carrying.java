@@ -106,9 +106,7 @@ final class Carrying {
 
     /** Another machine would copy the bid that such a withdrawal ends, unless the new listing has the withdrawal too. */
     private static boolean isKnownOnlyHere(LineView line, Word withdrawal) {
-        return !withdrawal.isProven()
-                && (withdrawal.isOwn() || withdrawal.wasCutOff())
-                && line.givenBids().findAny().isPresent();
+        return withdrawal.isUnsharedWithdrawal() && line.givenBids().findAny().isPresent();
     }
 
     /** Validators see which bids are left out, so what is wrong with an amount stops the whole request. */

@@ -119,9 +119,15 @@ final class LineView {
         return earlierTop().filter(word -> !word.isWithdrawal());
     }
 
-    /** That bid, unless something is known to have taken its place, or the present listing is cancelled too. */
-    Optional<Word> waitingBid() {
-        return earlierBid().filter(_ -> firm.isEmpty() && view.auction().stage() != Stage.CANCELLED);
+    /**
+     * The bid that some machine would copy, unless something is known to have taken its place, or the present listing is cancelled
+     * too. Only this folder knows of a withdrawal that never arrived.
+     */
+    private Optional<Word> waitingBid() {
+        return earlier.stream()
+                .filter(word -> !isOut(word) && !word.isUnsharedWithdrawal())
+                .findFirst()
+                .filter(word -> !word.isWithdrawal() && firm.isEmpty() && view.auction().stage() != Stage.CANCELLED);
     }
 
     /** The bid that may stand, or else the one that waits. */

@@ -104,6 +104,15 @@ public record OwnBid(
                 remark);
     }
 
+    /** The same once a revocation or a suspension has ended it, unless the trader had. */
+    OwnBid barred() {
+        if (state != State.ACKNOWLEDGED && state != State.UNCONFIRMED) {
+            return this;
+        }
+        return new OwnBid(slot, lot, line, amount, quantity, filled, deposit, reference, State.EXCLUDED,
+                Optional.empty(), status, Optional.empty(), Optional.empty(), Optional.of(View.BARRED));
+    }
+
     @Override
     public String toString() {
         return "the bid in slot " + slot;

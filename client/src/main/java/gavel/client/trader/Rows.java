@@ -99,8 +99,22 @@ final class Rows {
         LineId id = line.isEmpty()
                 ? namedLine(setting, wish.lot(), wish.reference()).orElseThrow()
                 : new LineId(wish.lot(), Line.parse(line));
-        long mark = setting.secrets().mark(setting.terms().position(wish.lot()), wish.reference());
+        long mark = keptName(setting.view(), wish, id)
+                .orElseGet(() -> setting.secrets().mark(setting.terms().position(wish.lot()), wish.reference()));
         return new Row(index, wish, naming(setting.terms(), wish), id, mark);
+    }
+
+    /** A list lacks the text of another machine's reference. Its slot still says which that is, and so does a line that follows from one. */
+    private static Optional<Long> keptName(View view, Wish wish, LineId id) {
+        boolean isNamedLine = id.line().number().isEmpty();
+        if (!wish.reference().isEmpty() || (!isNamedLine && wish.slot().isEmpty())) {
+            return Optional.empty();
+        }
+        return view.line(id)
+                .givenBids()
+                .filter(bid -> bid.isNamed() && (isNamedLine || bid.slot.toString().equals(wish.slot())))
+                .findFirst()
+                .map(Word::name);
     }
 
     private static String sharing(Row row, Row other) {

@@ -4,6 +4,8 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.ask.SlowLine;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -77,12 +80,14 @@ final class Survey {
         }
     }
 
+    private static final Duration SURELY_BEFORE = Duration.ofSeconds(5);
     private static final Duration NO_LIMIT = ChronoUnit.DAYS.getDuration();
 
     private final Trader trader;
     private final Digest auction;
     private final Map<Depth, Rounds<Reading>> rounds = new EnumMap<>(Depth.class);
     private volatile Reading last = Reading.failed("the cluster has not been asked yet");
+    private volatile Set<VerifyingKey> barred = Set.of();
 
     Survey(Trader trader, Digest auction) {
         this.trader = trader;
@@ -95,6 +100,11 @@ final class Survey {
     /** Of those that asked for all entries. */
     Reading last() {
         return last;
+    }
+
+    /** The folder's keys that were found revoked or suspended before the close, while validators refused them. Their bids are void. */
+    Set<VerifyingKey> barred() {
+        return barred;
     }
 
     CompletableFuture<Reading> start(Depth depth) {
@@ -185,6 +195,9 @@ final class Survey {
         if (shortfall.isPresent() || mayHaveNews()) {
             var _ = trader.auctions(doubt);
         }
+        if (shortfall.isPresent() && info().stage() == Stage.OPEN) {
+            findBarredKeys();
+        }
         List<AuctionInfo> unseen = new ArrayList<>();
         for (AuctionInfo listing : startDue(depth, reads)) {
             Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
@@ -217,6 +230,20 @@ final class Survey {
                 throw e;
             }
             return Optional.of(e);
+        }
+    }
+
+    private void findBarredKeys() {
+        try {
+            Set<VerifyingKey> found = trader.keys.all().stream()
+                    .map(SigningKey::verifyingKey)
+                    .filter(key -> Futures.await(trader.client.reader().barredKey(key)).barred())
+                    .collect(Collectors.toSet());
+            if (Futures.await(trader.client.clock().readNs()) + SURELY_BEFORE.toNanos() < info().closeNs()) {
+                barred = found;
+            }
+        } catch (ClusterException _) {
+            // Its bids then stay in doubt.
         }
     }
 

@@ -44,6 +44,9 @@ final class Verdicts {
     private final Map<String, Word> sweeps = new HashMap<>();
     private final Set<LineId> asked;
 
+    /** Those that it sealed. A row may keep a reference whose text the folder lacks. */
+    private final Map<LineId, Long> marks = new HashMap<>();
+
     /**
      * @param doubt why that read did not reach a quorum, or why a book's commit may not count
      * @param strays which validators' clocks are wrong, which would explain a missing receipt
@@ -63,6 +66,7 @@ final class Verdicts {
         this.strays = strays;
         this.asked = steps.stream().map(Step::id).collect(Collectors.toSet());
         Stream.concat(sealed.stream(), planned.resends().stream()).forEach(word -> words.put(word.id, word));
+        planned.drafts().forEach(draft -> marks.put(draft.id(), draft.mark()));
         sealed.stream().filter(Word::sweeps).forEach(sweep -> sweeps.put(sweep.id.lot(), sweep));
     }
 
@@ -203,7 +207,7 @@ final class Verdicts {
         boolean isWholeBid = request instanceof Request.Book || step.action() == Action.PLACE;
         return word.amount.equals(step.ask())
                 && word.deposit.equals(step.deposit())
-                && !(isWholeBid && step.reference().isEmpty() && word.sealedMark != Entries.NO_MARK)
+                && !(isWholeBid && step.reference().isEmpty() && word.sealedMark != marks.getOrDefault(step.id(), Entries.NO_MARK))
                 && view.references().fits(word, step.reference());
     }
 

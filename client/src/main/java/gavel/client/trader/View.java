@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * cancelled listings, with lots matched by name. It is for one look, while nothing is learnt, and several threads may then read it.
  */
 final class View {
+    static final String BARRED = "its key was revoked, or the account was suspended";
+
     /**
      * One lot's lines, in the order in which they became known.
      *
@@ -139,7 +141,7 @@ final class View {
         if (listings.reversed().subList(0, age(word) + 1).stream().anyMatch(it -> it.isWithdrawn(word.id.lot()))) {
             return Optional.of("the exchange withdrew its lot");
         } else if (isBarred(word)) {
-            return Optional.of("its key was revoked, or the account was suspended");
+            return Optional.of(BARRED);
         } else if (!key.equals(Optional.of(word.entry.key(0)))) {
             return Optional.of("its key has been replaced");
         }
@@ -309,7 +311,7 @@ final class View {
                 .sets()
                 .uncommitted()
                 .map(List::getFirst)
-                .filter(member -> isOpen() && !isVoid(member) && member.precedence.revision() > swept);
+                .filter(member -> isOpen() && !isBarred(member) && member.precedence.revision() > swept);
     }
 
     /** Those of the lots that such a set would change, by its members or by its sweep, if its commit arrived. */

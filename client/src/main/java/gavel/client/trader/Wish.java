@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
  * @param line the line that it is to take. If it is empty, a divisible lot goes by the reference, and otherwise the lot's rows are numbered in order
  * @param row where it is in its file, for error messages
  * @param delivery by column, what a saved list says that the lot delivers. It must be so
+ * @param slot a saved list's, or empty. It only keeps the bid's reference, whose text the list's machine may have lacked
  */
 public record Wish(
         String lot,
@@ -30,7 +31,8 @@ public record Wish(
         String reference,
         String line,
         Optional<Long> row,
-        Map<String, String> delivery) {
+        Map<String, String> delivery,
+        String slot) {
     /** What a table of bids that Gavel wrote has besides. A file may keep these columns, whether or not it uses them. */
     static final List<String> LISTED = List.of(
             "amount",
@@ -49,7 +51,7 @@ public record Wish(
 
     /** Every row is to be placed, so it takes none that a list of bids shows as ended. */
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
-            List.of("lot", "amount"), List.of("quantity", "deposit", "reference", "line", "state"), LISTED, Wish::in);
+            List.of("lot", "amount"), List.of("quantity", "deposit", "reference", "line", "state", "slot"), LISTED, Wish::in);
 
     /** The same as a whole book, which may be empty. */
     public static final Sheet.Layout<Wish> BOOK =
@@ -75,7 +77,7 @@ public record Wish(
             String reference,
             String line,
             Optional<Long> row) {
-        this(lot, amount, quantity, deposit, reference, line, row, Map.of());
+        this(lot, amount, quantity, deposit, reference, line, row, Map.of(), "");
     }
 
     public Wish(String lot, Money amount, Optional<Money> deposit, String reference, Optional<Long> row) {
@@ -91,11 +93,11 @@ public record Wish(
     }
 
     public Wish onLine(String number) {
-        return new Wish(lot, amount, quantity, deposit, reference, number, row, delivery);
+        return new Wish(lot, amount, quantity, deposit, reference, number, row, delivery, slot);
     }
 
     public Wish withQuantity(int megawatts) {
-        return new Wish(lot, amount, Optional.of(megawatts), deposit, reference, line, row, delivery);
+        return new Wish(lot, amount, Optional.of(megawatts), deposit, reference, line, row, delivery, slot);
     }
 
     Ask ask() {
@@ -126,7 +128,8 @@ public record Wish(
                 row.note("reference", text -> checked(Texts.whole(text))).orElse(""),
                 row.text("line", BidName::line).orElse(""),
                 Optional.of(row.number()),
-                StatedDelivery.in(row));
+                StatedDelivery.in(row),
+row.note("slot", text -> text).orElse(""));
     }
 
     private static String checked(String reference) {

@@ -170,6 +170,11 @@ final class Word {
         return isProven() || !isOwn() || commit.isPresent();
     }
 
+    /** Whether it is a withdrawal that the account's other machines may not know of. */
+    boolean isUnsharedWithdrawal() {
+        return isWithdrawal() && !isProven() && (isOwn() || wasCutOff());
+    }
+
     /** Whether it is known not to be in the cut. */
     boolean hasFailed() {
         return !isProven() && (excluded || against.filter(Reason::isFinal).isPresent());
