@@ -84,6 +84,7 @@ class MegawattBidsTest {
                         .err())
                 .contains("the lot is listed with minutes");
         gives(0, "bid set " + venue.file(saved));
+        gives(0, "bid set " + venue.file(saved.replace("+01:00,15,", "+01:00,15.0,")));
         gives(0, "bid replace --file " + venue.file(saved));
     }
 

@@ -8,7 +8,6 @@ import gavel.client.trader.Plan;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.Reason;
-import gavel.protocol.bid.Line;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.tally.Status;

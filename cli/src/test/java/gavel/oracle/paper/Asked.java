@@ -18,7 +18,7 @@ record Asked(int validator, List<String> path, Optional<String> pass, byte[] bod
             case 1 -> "";
             case 3 -> path.get(2);
             case 4 -> path.get(2).equals("log") ? path.get(3) : "one of " + path.get(2);
-            default -> path.get(4);
+            default -> path.get(path.get(2).equals("log") ? 3 : 4);
         };
     }
 

@@ -1,5 +1,6 @@
 package gavel.oracle.paper;
 
+import gavel.client.exchange.Imports;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.oracle.history.Shown;
@@ -107,6 +108,8 @@ final class PaperCluster {
                 ok(new Status(cluster.id(), asked.validator(), 0, now, true, List.of(1, 2, 3), 1, ledger.height()));
             case "successor" -> ok(new Replies.Successor(Optional.empty(), Optional.empty()));
             case "handover" -> ok(new Replies.Handover(Optional.empty()));
+            case "barred-keys" ->
+                ok(Replies.BarredKey.of(ledger, Imports.key(asked.path().getLast())));
             case "auctions" ->
                 ok(new Replies.Auctions(lanes.values().stream().map(this::info).toList(), Optional.empty()));
             case "one of auctions" ->

@@ -270,23 +270,26 @@ public final class Bids {
             Set<String> awaitingACommit =
                     view.lotsAwaitingACommit(Word::isOwn, _ -> true).collect(Collectors.toSet());
             Set<VerifyingKey> voidKeys = barred ? auction.survey.barred() : Set.of();
-            Predicate<OwnBid> isVoid = bid -> !voidKeys.isEmpty() && view.present().in(bid.slot())
-                    .filter(word -> voidKeys.contains(word.entry.key(0)))
-                    .isPresent();
+            Predicate<OwnBid> isVoid = bid -> !voidKeys.isEmpty()
+                    && view.present()
+                            .in(bid.slot())
+                            .filter(word -> voidKeys.contains(word.entry.key(0)))
+                            .isPresent();
             List<OwnBid> bids = Stream.concat(
                             view.bids().stream()
                                     .map(bid -> bid.answering(
                                             "",
                                             bid.state() == State.ACKNOWLEDGED
                                                     && (barred || awaitingACommit.contains(bid.lot()))))
-.map(bid -> isVoid.test(bid) ? bid.barred() : bid),
+                                    .map(bid -> isVoid.test(bid) ? bid.barred() : bid),
                             auction.stores(view)
                                     .flatMap(store -> store.outageEntries().unsent()))
                     .toList();
             Caveats caveats = auction.caveats(view, reading, outageAlerts(view), notes)
                     .orInDoubt(pendingBook(view))
                     .orInDoubt(unshownWithdrawal(view, bids));
-            return new Statement(view.auction(), bids, view.earlier(), auction.exposure(view).filter(_ -> !barred), caveats);
+            return new Statement(
+                    view.auction(), bids, view.earlier(), auction.exposure(view).filter(_ -> !barred), caveats);
         });
     }
 

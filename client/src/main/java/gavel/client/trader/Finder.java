@@ -111,8 +111,11 @@ final class Finder {
                     ? bySlot(name.reference())
                     : "no bid has " + name.describe();
         } else if (past.stream().allMatch(view::isVoid)) {
-            return "no bid has %s. An earlier one is void, since %s: place it anew"
-                    .formatted(name.describe(), view.whyVoid(past.getFirst()).orElseThrow());
+            return "no bid has %s. An earlier one is void, since %s%s"
+                    .formatted(
+                            name.describe(),
+                            view.whyVoid(past.getFirst()).orElseThrow(),
+                            isSold(past.getFirst().id.lot()) ? ": place it anew" : "");
         }
         return past.stream()
                 .filter(bid -> view.line(bid.id).liveBid().isPresent())
@@ -132,6 +135,11 @@ final class Finder {
                         .flatMap(listing -> listing.startingWith(start))
                         .toList()
                 : List.of();
+    }
+
+    private boolean isSold(String lot) {
+        return !view.present().isWithdrawn(lot)
+                && view.present().terms().flatMap(terms -> terms.lot(lot)).isPresent();
     }
 
     private String bySlot(String start) {

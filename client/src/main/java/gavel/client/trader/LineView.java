@@ -127,7 +127,8 @@ final class LineView {
         return earlier.stream()
                 .filter(word -> !isOut(word) && !word.isUnsharedWithdrawal())
                 .findFirst()
-                .filter(word -> !word.isWithdrawal() && firm.isEmpty() && view.auction().stage() != Stage.CANCELLED);
+                .filter(word ->
+                        !word.isWithdrawal() && firm.isEmpty() && view.auction().stage() != Stage.CANCELLED);
     }
 
     /** The bid that may stand, or else the one that waits. */
@@ -265,6 +266,11 @@ final class LineView {
             return State.EXCLUDED;
         } else if (isOut(word)) {
             return view.counts(word) && !word.excluded ? State.REFUSED : State.EXCLUDED;
+        } else if (ending.filter(Word::isUnsharedWithdrawal).isPresent()
+                && view.isOpen()
+                && !view.isVoid(word)
+                && waitingBid().equals(Optional.of(word))) {
+            return State.UNCONFIRMED;
         } else if (ending.isPresent() || putOut) {
             return ending.map(Word::isWithdrawal).orElse(true) ? State.WITHDRAWN : State.REPLACED;
         } else if (nearestFirst.stream().anyMatch(this::isPending) || mayBePlacedUnseen(word) || mayNotOpen(word)) {
@@ -280,6 +286,11 @@ final class LineView {
             return Optional.of("another entry under your key has a false link to it, so it may not open: replace it");
         } else if (state == State.UNCONFIRMED && mayBePlacedUnseen(word)) {
             return Optional.of("the folder has not read the new listing, where it may have been placed again");
+        } else if (state == State.UNCONFIRMED
+                && waitingBid().equals(Optional.of(word))
+                && earlierBid().isEmpty()) {
+            return Optional.of(
+                    "its withdrawal had no receipt when the listing was cancelled, so another machine may place it again: withdraw it here too");
         } else if (state == State.ACKNOWLEDGED && word.exceedsItsDeposit()) {
             return Optional.of(UNCOVERED);
         } else if (view.counts(word) || (state != State.WAITING && state != State.EXCLUDED)) {

@@ -109,8 +109,21 @@ public record OwnBid(
         if (state != State.ACKNOWLEDGED && state != State.UNCONFIRMED) {
             return this;
         }
-        return new OwnBid(slot, lot, line, amount, quantity, filled, deposit, reference, State.EXCLUDED,
-                Optional.empty(), status, Optional.empty(), Optional.empty(), Optional.of(View.BARRED));
+        return new OwnBid(
+                slot,
+                lot,
+                line,
+                amount,
+                quantity,
+                filled,
+                deposit,
+                reference,
+                State.EXCLUDED,
+                Optional.empty(),
+                status,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.of(View.BARRED));
     }
 
     @Override

@@ -112,7 +112,8 @@ final class Rows {
         }
         return view.line(id)
                 .givenBids()
-                .filter(bid -> bid.isNamed() && (isNamedLine || bid.slot.toString().equals(wish.slot())))
+                .filter(bid ->
+                        bid.isNamed() && (isNamedLine || bid.slot.toString().equals(wish.slot())))
                 .findFirst()
                 .map(Word::name);
     }

@@ -48,9 +48,12 @@ final class StatedDelivery {
 
     private static boolean agree(String column, String stated, String listed) {
         try {
-            return column.equals("delivery_start")
-                    ? Times.parse(stated).isEqual(OffsetDateTime.parse(listed))
-                    : stated.equalsIgnoreCase(Texts.visible(listed));
+            return switch (column) {
+                case "delivery_start" -> Times.parse(stated).isEqual(OffsetDateTime.parse(listed));
+                // Programs write a column that has gaps with decimals.
+                case "minutes" -> stated.matches(listed + "([.,]0{1,2})?");
+                default -> stated.equalsIgnoreCase(Texts.visible(listed));
+            };
         } catch (IllegalArgumentException _) {
             return false;
         }

@@ -195,7 +195,7 @@ final class Survey {
         if (shortfall.isPresent() || mayHaveNews()) {
             var _ = trader.auctions(doubt);
         }
-        if (shortfall.isPresent() && info().stage() == Stage.OPEN) {
+        if (shortfall.filter(ClusterException::isRefusal).isPresent() && info().stage() == Stage.OPEN) {
             findBarredKeys();
         }
         List<AuctionInfo> unseen = new ArrayList<>();
@@ -237,7 +237,8 @@ final class Survey {
         try {
             Set<VerifyingKey> found = trader.keys.all().stream()
                     .map(SigningKey::verifyingKey)
-                    .filter(key -> Futures.await(trader.client.reader().barredKey(key)).barred())
+                    .filter(key ->
+                            Futures.await(trader.client.reader().barredKey(key)).barred())
                     .collect(Collectors.toSet());
             if (Futures.await(trader.client.clock().readNs()) + SURELY_BEFORE.toNanos() < info().closeNs()) {
                 barred = found;

@@ -95,6 +95,25 @@ final class Verdicts {
 
     /** What the trader should know, though all is as it asked. */
     Stream<String> notes() {
+        return Stream.concat(movedRows(), outbidRows());
+    }
+
+    /** A lot that is sold whole goes to the highest bid, so such a row may have been meant for that bid's line. */
+    private Stream<String> outbidRows() {
+        return steps.stream()
+                .filter(step -> step.action() == Action.PLACE && step.quantity().isEmpty())
+                .flatMap(step -> step.beside().stream()
+                        .filter(bid -> bid.amount().stream()
+                                .anyMatch(
+                                        higher -> step.amount().stream().anyMatch(own -> own.cents() < higher.cents())))
+                        .limit(1))
+                .limit(1)
+                .map(bid ->
+                        "your bid of %s on line %s of %s is higher, and wins over the new one: withdraw it if this was its correction"
+                                .formatted(bid.amount().orElseThrow(), bid.line(), bid.lot()));
+    }
+
+    private Stream<String> movedRows() {
         List<Step> moved = steps.stream().filter(Step::ranksAnew).toList();
         return moved.stream()
                 .limit(1)
@@ -207,7 +226,9 @@ final class Verdicts {
         boolean isWholeBid = request instanceof Request.Book || step.action() == Action.PLACE;
         return word.amount.equals(step.ask())
                 && word.deposit.equals(step.deposit())
-                && !(isWholeBid && step.reference().isEmpty() && word.sealedMark != marks.getOrDefault(step.id(), Entries.NO_MARK))
+                && !(isWholeBid
+                        && step.reference().isEmpty()
+                        && word.sealedMark != marks.getOrDefault(step.id(), Entries.NO_MARK))
                 && view.references().fits(word, step.reference());
     }
 

@@ -51,7 +51,10 @@ public record Wish(
 
     /** Every row is to be placed, so it takes none that a list of bids shows as ended. */
     public static final Sheet.Layout<Wish> FILE = new Sheet.Layout<>(
-            List.of("lot", "amount"), List.of("quantity", "deposit", "reference", "line", "state", "slot"), LISTED, Wish::in);
+            List.of("lot", "amount"),
+            List.of("quantity", "deposit", "reference", "line", "state", "slot"),
+            LISTED,
+            Wish::in);
 
     /** The same as a whole book, which may be empty. */
     public static final Sheet.Layout<Wish> BOOK =
@@ -129,7 +132,7 @@ public record Wish(
                 row.text("line", BidName::line).orElse(""),
                 Optional.of(row.number()),
                 StatedDelivery.in(row),
-row.note("slot", text -> text).orElse(""));
+                row.note("slot", text -> text).orElse(""));
     }
 
     private static String checked(String reference) {
