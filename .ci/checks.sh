@@ -32,8 +32,8 @@ run_test() {
   maven -q -T4 -DskipTests verify
   install_built "$wanted"
   (cd "$root/web" && npm ci --ignore-scripts --silent)
-  # The longest come first. The replay needs the environment that Python's check makes.
-  side_by_side cli rehearsal web "python replay" "node package client" sim "crypto narrow_vectors core protocol sheet wire" "format lint web_lint"
+  # The longest come first, and HistoriesTest runs apart so that it cannot start late. The replay needs the environment that Python's check makes.
+  side_by_side cli histories rehearsal web "python replay" "node package client" sim "crypto narrow_vectors core protocol sheet wire" "format lint web_lint"
   report
 }
 
@@ -52,6 +52,8 @@ part() {
     web) npm --prefix "$root/web" test ;;
     python) "$root/python/check" ;;
     replay) "$root/cli/src/test/oracle" replay 9 ;;
+    histories) tests_of cli -Dtest=HistoriesTest surefire:test@default-test ;;
+    cli) tests_of cli -Dsurefire.excludes='**/HistoriesTest' surefire:test@default-test ;;
     package) tests_of cli failsafe:integration-test failsafe:verify ;;
     narrow_vectors) tests_of crypto surefire:test@256-bit-vectors ;;
     *) tests_of "$name" surefire:test@default-test ;;
@@ -77,11 +79,11 @@ start() {
   echo "gavel: compiling..."
 }
 
-# Each argument is a list of parts that run in turn. One list runs for every four cores.
+# Each argument is a list of parts that run in turn. One list runs for every three cores.
 side_by_side() {
   read -ra parts <<<"$*"
   echo "gavel: running $*. Their output goes to $logs."
-  printf '%s\n' "$@" | xargs -L 1 -P $(((cores + 3) / 4)) "$root/gavel" parts
+  printf '%s\n' "$@" | xargs -L 1 -P $(((cores + 2) / 3)) "$root/gavel" parts
 }
 
 run_parts() {

@@ -11,3 +11,33 @@ A whole run took 16 to 20 minutes on 32 cores. Maven builds the modules one afte
 
 The web tests still run after Maven's, and the simulated days after the real clusters: on a machine with a load of 100, `YearsTest`
 missed a close. For the same reason `rehearsal` keeps to four real clusters at a time.
+
+## Parts side by side, and a quick check
+
+By 5.0.0 a whole run took 25 minutes, and there was nothing quicker than naming classes. Each module's tests waited for those of the modules below it, and the web tests, Python's and the replay for all of those.
+
+| option | why not, or why |
+| --- | --- |
+| `mvn -T` | it never starts a module before those that it uses have run their tests, and the modules are nearly one chain |
+| one last module that runs every test in one pool | tests find their files from their own module's folder, and would all have to change. Not built |
+| **compile once, then one Maven for each module** | built. `-Donly` skips the tests of the modules that it uses, so nothing is installed. Each Maven costs about 10 s of CPU |
+| a tag on each slow class | about 100 files would change, most of them while they were being rewritten |
+| **a list of slow classes, for Surefire's `excludesFile`** | built. A new slow test is quick until someone lists it, which costs time but drops nothing |
+
+The linters compile into `target/lint`, so they are no longer before the tests.
+
+Real clusters are the risk. At a load of 90, `SeveralDaysTest` found bids passed over, as it should on so slow a machine. So the parts have three priorities: the rehearsals,
+then the other real clusters, and last what reads no clock. `HistoriesTest` is a part of its own, since it took 393 s of the 2,400 that `cli`'s classes took, and could start last.
+
+These were measured on 11 of 32 cores, with other work keeping the load at 40 to 90:
+
+| run | wall, s | CPU, s |
+| --- | --- | --- |
+| `./gavel check`, three parts at a time, before three more classes were listed as slow | 241 | 1,197 |
+| its longest part, `core`, in two JVMs | 236 | 393 |
+| all of `cli`, in two JVMs | 1,207 | 1,699 |
+
+Ports needed no new scheme, since each JVM already claims blocks of them by listening. `cli`'s tests held at most 86 of the 250 blocks in that run. `node`'s have a range of their own, and now fail if they use it up.
+
+Two tests failed by chance meanwhile. One was [the vector code](bugs/vector-code-never-warm.md). The other was `PrefixTest`, which cuts RocksDB's manifest short, and failed once because a table that the shorter one names was gone.
+A compaction that finishes before the close would do that, so the test now puts those tables back.
