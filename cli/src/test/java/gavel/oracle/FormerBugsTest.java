@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Histories in which 5.0.0 paid or said what was not meant. journal/oracle.md has what it did. */
+/** Histories in which 5.0.0 paid or said what was not meant. journal/oracle-with-no-exceptions.md has what it did. */
 class FormerBugsTest {
     @Test
     void aChangeBetweenTwoRestartsIsNotStoredWithoutTheTime() {

@@ -1,0 +1,75 @@
+# An oracle with no exceptions
+
+[The first model](oracle.md) knew 5.0.0's manual, which admitted to wrong payments, so the model allowed them. It let a bid double, give way or be passed over wherever a command *might* have missed something.
+A long search still failed in 138 of 23,691 histories, and nobody could say how many wrong outcomes it had let through. The manual of 6.0.0 has rules that need no guess, so the model was written again
+from that alone. Its author read the harness and the public signatures that it calls, and none of the new client.
+
+## The shape of the model
+
+| option | verdict |
+| --- | --- |
+| Keep each lot's possible states, with traits such as "may be unseen" on its bids | That was the first model. A trait says that a read may or may not show something, so it excuses a refusal and its opposite in the same history. It also judged lots apart, and had to match up their books afterwards. |
+| Tell the model which entries the paper validators hold | It would be exact, but it could not judge real validators, and it would have to know entries and their dates. |
+| **Keep the possible worlds: every sealed instruction, its folders, and whether it has arrived** | Chosen. In one world the manual's checks have one answer, and a world that an answer or the tally contradicts is dropped for good. The same model judges real validators, where the tally shows only at the close. |
+
+It now also judges what the first left out: deposits, exit codes, a list's exit code, and that no command sends another's entry. The harness gained an outage that ends, entries that stall after the read,
+a sleep after the read, a read that gives only the time, orders that overtake a command, and a program that addresses a cancelled listing.
+
+`JudgeTest` falsifies each step of 30 histories, and requires an objection. At its first run it found a hole: `bid again` could exit with 1 for no reason, because the model took its own copies for another machine's new bids.
+
+## The new model on 5.0.0
+
+These are the histories of `FormerBugsTest`, on the jars of f29b217f. Each passes on 6.0.0.
+
+| history | what 5.0.0 does | the model |
+| --- | --- | --- |
+| a change in an outage between two restarts | It is stored, and loses to an earlier 90. | objects |
+| a change in an outage with a slewed clock | It is stored with no time. The oracle's machines report their slew, as Linux does, so it is ordered rightly here. | objects to the storing |
+| a change on a slow line, after another machine's book | It goes by its folder, and exits with 1. | objects |
+| a withdrawal on a slow line of a bid that the folder has not seen | It works, and exits with 1. | objects |
+| a new bid on a slow line after a revocation | The void bid stops it. | objects |
+| a stale bid after a stored withdrawal | It exits with 2, and sends the withdrawal. | objects, a step earlier |
+| a withdrawal between two listings | It is stored, and exits with 3. | objects |
+| a change that meets a postponement | It follows into the new listing. | objects |
+| a late bid and its correction, with one reference | The bid is on line 1, and not on the reference's line. It does not double, since that took a listing from before 5.0.0. | objects to the line |
+| the same words with and without a line | Both stand. | **allows it:** lines 1 and 2 are two bids now |
+| a book drops an unnamed step | The next ranks anew in silence. | objects to the silence |
+| a withdrawal by slot | It ends another bid that is on its way. | objects |
+| a stalled numbered bid and an equal further one | Both stand. | objects |
+| a plain bid, then a book or its lot's withdrawal | It outlives them. | objects |
+| a stalled further 90, and a later confirmed 20 with its reference | 90 stands. | objects |
+| a withdrawal from the wrong lot | It exits with 0. | objects |
+| a list while a bid waits, or a change is pending | It exits with 0. | objects |
+
+The paper validators have no liars, funds or older listings, so the bugs that need those are tested elsewhere.
+
+## The rounds
+
+Each round searched the newest client. A failure was shrunk, and then decided by the manual.
+
+| round | `money` histories | failed | what was wrong in the client | what the manual gained |
+| --- | --- | --- | --- | --- |
+| 1 | 800 | 88 | A failed lookup of the auction did not say that nothing was sent. A withdrawal that found a void bid exited with 1, not 2. A list exited with 0 for a bid on a withdrawn lot, and for a pending withdrawal. It called a bid acknowledged beneath a pending book. | how near a slow command's start is too near |
+| 2 | 720 | 33 | After an outage a command took the folder's cancelled listing for the open one. A list exited with 0 after a second cancellation. A repeated bid passed a pending empty book. | |
+| 3 | 3,000 | 73 | A slow command after a restart stopped for its own folder's change. **A late book's row stood beside its reference's correction, and the dearer won.** | another machine's uncommitted book, and a bid that turns up beside a new one |
+| 4 | 4,850 | 45 | **`bid again` dropped its folder's unconfirmed withdrawal if another machine had copied the bid,** and **placed bids that an unconfirmed book had left out.** A void bid never became past once its key had changed its line. | an older copy is nothing given, and an unchanged bid is no slip |
+| 5 | 2,500 | 20 | An empty pending book was taken to be on the first lot. A row of a pending book was never stale. | `bid again` stops after a book that was cut off |
+ROUNDS
+
+The bold ones would have made a trader pay what it did not mean. `secrecy` failed in no round.
+
+## Where the model was wrong
+
+The counts include these false alarms. Each was changed to what the manual says.
+
+- It closed a cancelled auction, and wanted its bids listed as waiting before there was a new listing.
+- It took a restored folder's copies of another machine's entries for its own, which a slow command can always order.
+- It took an instruction that had arrived for a confirmed one, though its program was still waiting for the receipt.
+- It forgot a pending bid beneath a pending withdrawal, which may yet win.
+- It took a stalled book's rows to have arrived before its command had ended.
+- It wanted a command that an order had overtaken to show the bids as they were after that order.
+
+## The written histories
+
+Of 136, 74 asked for what is now refused. They are in `RemovedFeaturesTest` with that refusal. The 58 with an outage or a failed read are played a second time with their entries held instead, so that
+the instruction is sealed and then late. Two slow commands that 5.0.0 confirmed now stop with 2 and succeed when repeated, since another machine's change came a second before them.
