@@ -28,7 +28,7 @@ record Carrying(Reading reading) {
                 .toList();
         // It "names void bids without placing them, and exits with 1".
         Course rest =
-                Send.NOTHING.resending(earlierCopies).warning(reading.hoped().voidBids(terms::isCancelled));
+                Send.NOTHING.resending(earlierCopies).warning(reading.voidBids(reading.hoped(), terms::isCancelled));
         Stream<Course> courses = Course.together(Stream.concat(
                 Stream.concat(reading.hoped().lines().stream(), withdrawn)
                         .distinct()

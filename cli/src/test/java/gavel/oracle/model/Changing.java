@@ -43,7 +43,7 @@ record Changing(Reading reading, Row row, boolean beneath) {
                 line, new Bid(row.ask(), old.reference(), row.deposit() > 0 ? row.deposit() : old.deposit()));
     }
 
-    /** "It exits with 1 if you have never had a bid there." The manual does not say whether void bids or an unconfirmed book's rows count. */
+    /** "It exits with 1 if you have never had a bid there." The manual does not say whether void bids, refused ones or an unconfirmed book's rows count. */
     private Send withdraw(Place place) {
         boolean had = reading.hoped().lines().stream()
                 .filter(place::covers)
@@ -53,8 +53,8 @@ record Changing(Reading reading, Row row, boolean beneath) {
                                 && (!it.isBook() || reading.world().hasArrived(it))));
         boolean mayHaveHad = reading.hoped().lines().stream().anyMatch(place::covers)
                 || reading.world()
-                        .such((it, _) -> it.isBook())
-                        .anyMatch(book -> book.bids().keySet().stream().anyMatch(place::covers));
+                        .such((it, _) -> it.isBook() || it.kind() == Instruction.Kind.STOPPED)
+                        .anyMatch(it -> it.bids().keySet().stream().anyMatch(place::covers));
         return reading.ends(place).warning(had ? Warning.NEVER : mayHaveHad ? Warning.MAYBE : Warning.ALWAYS);
     }
 

@@ -185,9 +185,9 @@ final class Hearing {
         if (!doubts && answer.exit().isPresent()) {
             boolean fails = answer.verdict() == Verdict.FAILED;
             require(
-                    (fails && meetsABook())
+                    (fails && (meetsABook() || hasRefusedBid()))
                             || Stream.concat(end.withOrWithoutReceipts().map(Reading::firm), Stream.of(end.hoped()))
-                                    .map(view -> view.waiting().isEmpty() ? view.voidBids(_ -> true) : Warning.ALWAYS)
+                                    .map(view -> view.waiting().isEmpty() ? end.voidBids(view, _ -> true) : Warning.ALWAYS)
                                     .anyMatch(warning -> warning != (fails ? Warning.NEVER : Warning.ALWAYS)),
                     Rule.HEARS_THE_TRUTH,
                     fails ? "every bid competes" : "a bid does not compete");
@@ -209,6 +209,13 @@ final class Hearing {
                         "it does not show the waiting " + words(line, bid.ask(), bid));
             });
         }
+    }
+
+    /** It does not compete either. The manual does not say when it is past. */
+    private boolean hasRefusedBid() {
+        return end.world()
+                .such((it, _) -> it.kind() == Instruction.Kind.STOPPED && !it.isBook())
+                .anyMatch(it -> !it.bids().isEmpty());
     }
 
     private boolean isLastWord(Instruction it) {

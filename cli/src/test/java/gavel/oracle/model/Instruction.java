@@ -15,7 +15,7 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     enum Kind {
         GIVEN,
         COPY,
-        /** A book that sent no commit. It never counts, but nobody else can tell that from its rows. */
+        /** It was refused, or is a book that sent no commit. It never counts, but other machines cannot tell that from a book's rows. */
         STOPPED
     }
 

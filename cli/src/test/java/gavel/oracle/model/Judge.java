@@ -146,8 +146,7 @@ public final class Judge {
         boolean mayReadFirst = fault.sleeps() || fault == Fault.STALLED_ENTRIES;
         Stream<Branch> before =
                 whole(first, branch, terms).filter(_ -> mayEndFirst).flatMap(next -> whole(first + 1, next, terms));
-        Stream<Branch> around = begin(given, branch, terms)
-                .filter(_ -> mayReadFirst)
+        Stream<Branch> around = begin(given, branch, terms).filter(_ -> mayReadFirst)
                 .flatMap(it -> whole(first + 1, it.branch, terms).map(next -> new Underway(it.start, it.course, next)))
                 .flatMap(underway -> end(underway, after));
         Stream<Branch> behind = whole(first + 1, branch, terms).flatMap(next -> late(given, next, after));
@@ -162,7 +161,7 @@ public final class Judge {
                 Stream.of(after)
                         .filter(_ -> !(isRelisted && given.command().via().staysUp())));
         Stream<Underway> refused = Stream.of(
-                        new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch))
+                        new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch.in(stopping(given, branch.world, terms))))
                 .filter(_ -> after.bars() > terms.bars());
         return Stream.concat(heard.flatMap(at -> begin(given, branch, at)), refused)
                 .flatMap(underway -> end(underway, underway.start.terms()));
@@ -172,19 +171,20 @@ public final class Judge {
         return branch.world.arrivals(at, false).flatMap(world -> {
             Reading reading = new Reading(given, world, at);
             return new Manual(reading).courses().map(course -> {
-                boolean leavesRows =
-                        given.verb() == Step.Verb.SET && given.fault().tellsTheTime();
                 World next = switch (course) {
                     case Send send ->
                         world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1));
-                    case Stop stop
-                    when stop == Stop.NO_QUORUM && leavesRows ->
-                        world.storing(List.of(given.book(at).stopped()), Set.of());
+                    case Stop stop when stop == Stop.NO_QUORUM && given.fault().tellsTheTime() -> stopping(given, world, at);
                     case Stop _ -> world;
                 };
                 return new Underway(reading, course, branch.in(next));
             });
         });
+    }
+
+    /** A book that is not set may have sent its rows. */
+    private static World stopping(Given given, World world, Terms at) {
+        return given.verb() == Step.Verb.SET ? world.storing(List.of(given.book(at).stopped()), Set.of()) : world;
     }
 
     /** A program that stays up may go on sending. Otherwise "no other command sends it". */
@@ -204,12 +204,12 @@ public final class Judge {
                                 Hearing.objection(underway.start, underway.course, new Reading(given, world, at)))));
     }
 
-    /** "Refused ones" are "never given". One that was on its way at a cancellation may instead be its folder's last word. */
+    /** What the listing no longer takes may be refused, or stay unconfirmed as its folder's last word. */
     private static Stream<World> afterRefusals(Underway underway, World world, Terms at) {
         List<Instruction> untaken = underway.sending().stream()
                 .filter(it -> !world.hasArrived(it) && !at.takes(it))
                 .toList();
-        return untaken.isEmpty() ? Stream.of(world) : Stream.of(world, world.without(untaken::contains));
+        return untaken.isEmpty() ? Stream.of(world) : Stream.of(world, world.refusing(untaken::contains));
     }
 
     private static Stream<World> undergo(Step.Event event, World world, Terms at) {
@@ -218,7 +218,7 @@ public final class Judge {
             case BACKUP -> Stream.of(next.restored());
             // What has not arrived may yet be refused for it.
             case DROP_NORTH, REVOKE, SUSPEND ->
-                Stream.of(next, next.without(it -> !next.hasArrived(it) && at.takes(it) && !after.takes(it)));
+                Stream.of(next, next.refusing(it -> !next.hasArrived(it) && at.takes(it) && !after.takes(it)));
             default -> Stream.of(next);
         });
     }

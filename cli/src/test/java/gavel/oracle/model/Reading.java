@@ -2,6 +2,7 @@ package gavel.oracle.model;
 
 import gavel.oracle.model.Course.Send;
 import gavel.oracle.model.Course.Stop;
+import gavel.oracle.model.Course.Warning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,15 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
                 .flatMap(book ->
                         Stream.concat(book.bids().keySet().stream(), firm.standingOrWaiting().keySet().stream()))
                 .anyMatch(Place.lot(lot)::covers);
+    }
+
+    /** "A new key gives a step's reference another line, so a folder that lacks that reference" may still tell of its void bid. */
+    Warning voidBids(View view, Predicate<Instruction> among) {
+        boolean lacksOne = view.rekeyed()
+                .anyMatch(line -> world.such((_, at) -> at.folders().contains(given.machine()))
+                        .noneMatch(it -> it.bids().containsKey(line)));
+        Warning warning = view.voidBids(among);
+        return warning == Warning.NEVER && lacksOne ? Warning.MAYBE : warning;
     }
 
     /** The books that a read may show without their commits. */

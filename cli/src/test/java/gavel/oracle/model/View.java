@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The bids that some instructions give: "on each line your latest instruction stands". */
 final class View {
@@ -54,6 +55,15 @@ final class View {
                                 && (!isVoid(it, line)
                                         || it.isLaterThan(last(line).orElseThrow()))));
         return isUntouched ? Warning.ALWAYS : lines.isEmpty() ? Warning.NEVER : Warning.MAYBE;
+    }
+
+    /** The lines that follow from a reference and had a bid under an older key, until their lot or the book is next given. */
+    Stream<Place> rekeyed() {
+        return instructions.stream().flatMap(old -> old.bids().keySet().stream()
+                .filter(line -> line.number() == 0 && terms.isBarred(old))
+                .filter(line -> instructions.stream()
+                        .noneMatch(it -> it.place().covers(Place.lot(line.lot())) && it.isLaterThan(old)))
+                .filter(line -> last(line).orElseThrow().bars() > old.bars()));
     }
 
     /** The lines that have ever had a bid, be it a void one. */

@@ -49,10 +49,16 @@ record World(Map<Instruction, Whereabouts> instructions) {
         return new World(next);
     }
 
-    World without(Predicate<Instruction> refused) {
+    World without(Predicate<Instruction> which) {
         Map<Instruction, Whereabouts> next = new HashMap<>(instructions);
-        next.keySet().removeIf(refused);
+        next.keySet().removeIf(which);
         return new World(next);
+    }
+
+    /** "Refused ones" are "never given". */
+    World refusing(Predicate<Instruction> refused) {
+        return without(refused)
+                .storing(such((it, _) -> refused.test(it)).map(Instruction::stopped).toList(), Set.of());
     }
 
     World change(Collection<Instruction> which, UnaryOperator<Whereabouts> change) {
