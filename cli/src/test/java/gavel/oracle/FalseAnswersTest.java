@@ -97,4 +97,38 @@ class FalseAnswersTest {
                 main java> place north 20, north 50
                 """);
     }
+
+    @Test
+    void aListFailsAfterASecondCancellation() {
+        check("""
+                main> place north 20
+                postpone
+                main> again
+                cancel
+                main> list
+                exits 1
+                """);
+    }
+
+    @Test
+    void andWhileABooksBidIsOnAWithdrawnLot() {
+        check("""
+                main> set north 30
+                drop_north
+                main> list
+                exits 1
+                """);
+    }
+
+    @Test
+    void anOutageDoesNotPassOffACancelledListingAsTheLatest() {
+        check("""
+                main> place north 20
+                postpone
+                main brief_outage> again
+                exits 0
+                other> list
+                stands north 20
+                """);
+    }
 }

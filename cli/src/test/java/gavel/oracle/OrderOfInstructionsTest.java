@@ -86,4 +86,15 @@ class OrderOfInstructionsTest {
                 stands nothing
                 """);
     }
+
+    @Test
+    void aFolderOrdersItsOwnChangesAfterARestartHoweverSlowTheAnswers() {
+        check("""
+                main> place north 20
+                restart
+                main slow_answers> withdraw north
+                exits 0
+                stands nothing
+                """);
+    }
 }

@@ -205,4 +205,51 @@ class UnconfirmedTest {
                 stands north 20
                 """);
     }
+
+    @Test
+    void aWithdrawalOverridesAnotherMachinesOlderCopy() {
+        check("""
+                main> place DE 40x80
+                main held> withdraw DE
+                postpone
+                other> again
+                main> again
+                stands nothing
+                """);
+    }
+
+    @Test
+    void noBidThatABookLeftOutIsPlacedAgain() {
+        check("""
+                main> place DE 22x62
+                main held_commit> set
+                postpone
+                main> again
+                exits 2
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aBookInTheNewListingStopsPlacingAgain() {
+        check("""
+                main> set DE 30x70
+                postpone
+                main held_commit> set
+                main> again
+                exits 2
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aListTellsOfAWithdrawalThatEndsNoKnownBid() {
+        check("""
+                other> place north 20
+                main> withdraw north
+                other held> withdraw north
+                other> list
+                exits 3
+                """);
+    }
 }

@@ -26,6 +26,8 @@ sealed interface Course {
     }
 
     /**
+     * It goes ahead.
+     *
      * @param resent the folder's earlier instructions that it repeats
      * @param asked what must stand in each place for it to be confirmed
      */

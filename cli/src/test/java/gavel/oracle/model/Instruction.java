@@ -20,6 +20,8 @@ record Instruction(int step, Date date, int listing, int bars, Place place, Map<
     }
 
     /**
+     * When it was given.
+     *
      * @param order the number of its step, or a little less than that of one which it cannot be told from
      * @param latestNs when its command ended
      */

@@ -15,6 +15,8 @@ import java.util.Set;
 /** One of the trader's interfaces, on one machine. */
 public interface Door extends AutoCloseable {
     /**
+     * A command, with what its interface needs to give it.
+     *
      * @param slots those that rows name
      * @param listing the one that a program addresses
      */
