@@ -186,8 +186,9 @@ final class Hearing {
             boolean fails = answer.verdict() == Verdict.FAILED;
             require(
                     (fails && (meetsABook() || hasRefusedBid()))
-                            || Stream.concat(end.withOrWithoutReceipts().map(Reading::firm), Stream.of(end.hoped()))
-                                    .map(view -> view.waiting().isEmpty() ? end.voidBids(view, _ -> true) : Warning.ALWAYS)
+                            || end.views()
+                                    .map(view ->
+                                            view.waiting().isEmpty() ? end.voidBids(view, _ -> true) : Warning.ALWAYS)
                                     .anyMatch(warning -> warning != (fails ? Warning.NEVER : Warning.ALWAYS)),
                     Rule.HEARS_THE_TRUTH,
                     fails ? "every bid competes" : "a bid does not compete");
@@ -233,7 +234,7 @@ final class Hearing {
                 .collect(Collectors.toList());
         shown(Shown.State.STANDS)
                 .forEach(bid -> require(sure.remove(bid), Rule.HEARS_THE_TRUTH, "it shows " + bid + " as standing"));
-        List<String> waiting = Stream.of(end.firm(), end.hoped())
+        List<String> waiting = end.views()
                 .flatMap(view -> view.waiting().entrySet().stream())
                 .map(bid -> readBack(bid.getKey(), bid.getValue()))
                 .toList();
@@ -272,7 +273,7 @@ final class Hearing {
                 && !end.world().hasArrived(it)
                 && end.world()
                         .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
-                        .filter(later -> later.isLaterThan(it) && end.terms().takes(later))
+                        .filter(later -> !later.equals(it) && !it.isLaterThan(later) && end.terms().takes(later))
                         .filter(later -> !later.isBook() || end.world().hasArrived(later))
                         .noneMatch(later -> later.place().covers(it.place()));
     }

@@ -146,7 +146,8 @@ public final class Judge {
         boolean mayReadFirst = fault.sleeps() || fault == Fault.STALLED_ENTRIES;
         Stream<Branch> before =
                 whole(first, branch, terms).filter(_ -> mayEndFirst).flatMap(next -> whole(first + 1, next, terms));
-        Stream<Branch> around = begin(given, branch, terms).filter(_ -> mayReadFirst)
+        Stream<Branch> around = begin(given, branch, terms)
+                .filter(_ -> mayReadFirst)
                 .flatMap(it -> whole(first + 1, it.branch, terms).map(next -> new Underway(it.start, it.course, next)))
                 .flatMap(underway -> end(underway, after));
         Stream<Branch> behind = whole(first + 1, branch, terms).flatMap(next -> late(given, next, after));
@@ -160,8 +161,10 @@ public final class Judge {
                 Stream.of(terms.after(Step.Event.CANCEL)).filter(_ -> isRelisted),
                 Stream.of(after)
                         .filter(_ -> !(isRelisted && given.command().via().staysUp())));
-        Stream<Underway> refused = Stream.of(
-                        new Underway(new Reading(given, branch.world, after), Stop.REFUSED, branch.in(stopping(given, branch.world, terms))))
+        Stream<Underway> refused = Stream.of(new Underway(
+                        new Reading(given, branch.world, after),
+                        Stop.REFUSED,
+                        branch.in(stopping(given, branch.world, terms))))
                 .filter(_ -> after.bars() > terms.bars());
         return Stream.concat(heard.flatMap(at -> begin(given, branch, at)), refused)
                 .flatMap(underway -> end(underway, underway.start.terms()));
@@ -174,7 +177,8 @@ public final class Judge {
                 World next = switch (course) {
                     case Send send ->
                         world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1));
-                    case Stop stop when stop == Stop.NO_QUORUM && given.fault().tellsTheTime() -> stopping(given, world, at);
+                    case Stop stop
+                    when stop == Stop.NO_QUORUM && given.fault().tellsTheTime() -> stopping(given, world, at);
                     case Stop _ -> world;
                 };
                 return new Underway(reading, course, branch.in(next));
@@ -184,7 +188,9 @@ public final class Judge {
 
     /** A book that is not set may have sent its rows. */
     private static World stopping(Given given, World world, Terms at) {
-        return given.verb() == Step.Verb.SET ? world.storing(List.of(given.book(at).stopped()), Set.of()) : world;
+        return given.verb() == Step.Verb.SET
+                ? world.storing(List.of(given.book(at).stopped()), Set.of())
+                : world;
     }
 
     /** A program that stays up may go on sending. Otherwise "no other command sends it". */

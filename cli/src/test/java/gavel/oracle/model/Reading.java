@@ -31,8 +31,7 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
 
     /** This, and the same where an instruction that has arrived is still unconfirmed, since its receipt is on its way. */
     Stream<Reading> withOrWithoutReceipts() {
-        List<Instruction> receipted = world.such((_, at) ->
-                        at.arrived() && !(at.senders() > 0 && at.folders().contains(given.machine())))
+        List<Instruction> receipted = world.such((it, at) -> at.arrived() && (it.isBook() || at.senders() == 0 || !at.folders().contains(given.machine())))
                 .toList();
         return isAnyProgramSending()
                 ? Stream.of(this, new Reading(given, world, terms, new View(terms, receipted), hoped))
@@ -90,6 +89,12 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
                         .filter(row -> hoped.last(row.getKey())
                                 .filter(last -> last.isLaterThan(book))
                                 .isEmpty()));
+    }
+
+    /** What an answer may go by: what has arrived, or that with the folder's unconfirmed instructions, be it without its books. */
+    Stream<View> views() {
+        return Stream.concat(
+                withOrWithoutReceipts().map(Reading::firm), Stream.of(hoped, withoutBooks(_ -> true).hoped));
     }
 
     /** The bids of a kind as the folder has given them, and those whose withdrawal is unconfirmed, which "may yet win". */

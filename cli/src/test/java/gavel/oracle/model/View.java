@@ -59,11 +59,12 @@ final class View {
 
     /** The lines that follow from a reference and had a bid under an older key, until their lot or the book is next given. */
     Stream<Place> rekeyed() {
-        return instructions.stream().flatMap(old -> old.bids().keySet().stream()
-                .filter(line -> line.number() == 0 && terms.isBarred(old))
-                .filter(line -> instructions.stream()
-                        .noneMatch(it -> it.place().covers(Place.lot(line.lot())) && it.isLaterThan(old)))
-                .filter(line -> last(line).orElseThrow().bars() > old.bars()));
+        return instructions.stream()
+                .flatMap(old -> old.bids().keySet().stream()
+                        .filter(line -> line.number() == 0 && terms.isBarred(old))
+                        .filter(line -> instructions.stream()
+                                .noneMatch(it -> it.place().covers(Place.lot(line.lot())) && it.isLaterThan(old)))
+                        .filter(line -> last(line).orElseThrow().bars() > old.bars()));
     }
 
     /** The lines that have ever had a bid, be it a void one. */

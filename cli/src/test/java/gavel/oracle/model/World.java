@@ -58,7 +58,11 @@ record World(Map<Instruction, Whereabouts> instructions) {
     /** "Refused ones" are "never given". */
     World refusing(Predicate<Instruction> refused) {
         return without(refused)
-                .storing(such((it, _) -> refused.test(it)).map(Instruction::stopped).toList(), Set.of());
+                .storing(
+                        such((it, _) -> refused.test(it))
+                                .map(Instruction::stopped)
+                                .toList(),
+                        Set.of());
     }
 
     World change(Collection<Instruction> which, UnaryOperator<Whereabouts> change) {

@@ -2,7 +2,6 @@ package gavel.oracle.time;
 
 import static gavel.oracle.time.Simulation.current;
 
-
 import java.io.FileDescriptor;
 import java.nio.channels.FileChannel;
 import java.security.SecureRandom;
@@ -10,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
@@ -38,8 +36,6 @@ public final class JdkStandIns {
     public static long nanoTime() {
         return current().clocks.stopwatchNs();
     }
-
-
 
     @Replaces(Instant.class)
     public static Instant now() {
