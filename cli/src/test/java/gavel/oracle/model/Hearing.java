@@ -273,7 +273,9 @@ final class Hearing {
                 && !end.world().hasArrived(it)
                 && end.world()
                         .such((_, at) -> at.arrived() || at.folders().contains(given.machine()))
-                        .filter(later -> !later.equals(it) && !it.isLaterThan(later) && end.terms().takes(later))
+                        .filter(later -> !later.equals(it)
+                                && !it.isLaterThan(later)
+                                && end.terms().takes(later))
                         .filter(later -> !later.isBook() || end.world().hasArrived(later))
                         .noneMatch(later -> later.place().covers(it.place()));
     }

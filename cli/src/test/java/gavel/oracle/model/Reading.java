@@ -31,7 +31,8 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
 
     /** This, and the same where an instruction that has arrived is still unconfirmed, since its receipt is on its way. */
     Stream<Reading> withOrWithoutReceipts() {
-        List<Instruction> receipted = world.such((it, at) -> at.arrived() && (it.isBook() || at.senders() == 0 || !at.folders().contains(given.machine())))
+        List<Instruction> receipted = world.such((it, at) -> at.arrived()
+                        && (it.isBook() || at.senders() == 0 || !at.folders().contains(given.machine())))
                 .toList();
         return isAnyProgramSending()
                 ? Stream.of(this, new Reading(given, world, terms, new View(terms, receipted), hoped))
