@@ -54,7 +54,6 @@ Each round searched the newest client. A failure was shrunk, and then decided by
 | 3 | 3,000 | 73 | A slow command after a restart stopped for its own folder's change. **A late book's row stood beside its reference's correction, and the dearer won.** | another machine's uncommitted book, and a bid that turns up beside a new one |
 | 4 | 4,850 | 45 | **`bid again` dropped its folder's unconfirmed withdrawal if another machine had copied the bid,** and **placed bids that an unconfirmed book had left out.** A void bid never became past once its key had changed its line. | an older copy is nothing given, and an unchanged bid is no slip |
 | 5 | 2,500 | 20 | An empty pending book was taken to be on the first lot. A row of a pending book was never stale. | `bid again` stops after a book that was cut off |
-ROUNDS
 
 The bold ones would have made a trader pay what it did not mean. `secrecy` failed in no round.
 
