@@ -212,6 +212,7 @@ components:
         An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.
         To confirm a plan, send the same rows with every step's `latest` in `shown`. Nothing is then sent if a bid that it would override has
         changed. Changes that were made by the instructions in `after` do not count, if those had tickets and had not been over for a minute when this one came.
+        An `again` sends nothing if one of those has ended without being confirmed.
       type: object
       required: [kind, rows]
       properties:
@@ -221,6 +222,7 @@ components:
         shown: {type: array, items: {$ref: "#/components/schemas/Digest"}}
         id: {description: The name by which a later instruction's `after` can refer to it. The default is its ticket., type: string}
         after: {type: array, items: {type: string}}
+        label: {description: A few words by which pages list it while it waits., type: string}
     Overview:
       type: object
       required: [account, board, auctions]
@@ -429,6 +431,7 @@ components:
         kind: {$ref: "#/components/schemas/Kind"}
         size: {type: integer}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        label: {type: string}
         waiting: {type: boolean}
     Problem:
       description: The `slips` are the kinds that would have to be allowed.

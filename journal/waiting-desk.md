@@ -48,6 +48,7 @@ A request carries the slots that the page showed, and stops whole if one of its 
 | Name the earlier instructions, and count what they store as shown | Chosen, as the form's `after`. |
 
 A dialog names only replacements, which leave a bid the same bid. Behind a waiting book that changes its line, it sends nothing, and it warns of that.
+A preview at first named every instruction that waited, and so [overrode rows that it had not shown](bugs/page-overrides-what-waits.md).
 
 ## What went wrong on the way
 

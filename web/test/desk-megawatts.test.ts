@@ -1,9 +1,10 @@
 /** The desk in a capacity auction under a credit limit: curves, whole books and awards. */
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import type { Page } from "playwright-core";
 import { beforeClose } from "./deadline.ts";
 import { Market } from "./market.ts";
-import { button, NEW_AMOUNTS, press, row, see, text, unsent, upload } from "./pages.ts";
+import { button, NEW_AMOUNTS, NEW_BIDS, press, row, see, text, unsent, upload } from "./pages.ts";
 
 const BOOK = "My whole book";
 const LOTS = [
@@ -23,6 +24,26 @@ async function list(name: string, close: string) {
   const terms = ["--name", name, "--close", close, "--collateral", "limit", "--allow=past,resale"];
   await market.gavel("exchange", "list", lots, ...terms);
   return (await market.client.auction(name)).id;
+}
+
+async function typeStep(desk: Page, lot: string, price: string, megawatts: string, isFurther = false) {
+  await desk.getByLabel("Lot", { exact: true }).fill(lot);
+  await desk.getByLabel("Price for each MWh").fill(price);
+  await desk.getByLabel("Quantity (MW)").fill(megawatts);
+  if (isFurther) {
+    await desk.getByLabel("Add a further bid").check();
+  }
+  await press(desk, "Preview");
+}
+
+async function inAnOutage(act: () => Promise<void>) {
+  const signal = await market.freezer([1, 2, 3, 4]);
+  signal("SIGSTOP");
+  try {
+    await act();
+  } finally {
+    signal("SIGCONT");
+  }
 }
 
 before(async () => {
@@ -177,9 +198,7 @@ test("a new price in an outage keeps the megawatts of the change before it", asy
   await press(desk, "Change the bid of 30.00 on first");
   await desk.getByLabel("New price").fill("30");
   await desk.getByLabel("New quantity").fill("10");
-  const signal = await market.freezer([1, 2, 3, 4]);
-  signal("SIGSTOP");
-  try {
+  await inAnOutage(async () => {
     await press(desk, "Replace");
     await unsent(desk, "to 10 MW at 30").waitFor();
     await press(desk, "Change the bid of 30.00 on first");
@@ -188,11 +207,73 @@ test("a new price in an outage keeps the megawatts of the change before it", asy
     await desk.getByLabel("New price").fill("12");
     await press(desk, "Replace");
     await unsent(desk, "to 10 MW at 12").waitFor();
-  } finally {
-    signal("SIGCONT");
-  }
+  });
   await row(desk, "10 MW at 12.00", "Sealed").waitFor();
   await market.gavel("exchange", "cancel", "cut", "--reason", "Done");
+});
+
+test("in an outage no step takes the line of one that a waiting file places", async () => {
+  const auction = await list("queued", "+101m");
+  await market.bid("hydro", auction, "place", "cable", "5");
+  const desk = await market.openAt(auction, address);
+  await row(desk, "cable", "Sealed").waitFor();
+  await inAnOutage(async () => {
+    await upload(desk, book("first,30,10,", "first,25,60,", "first,10,10,"), BOOK);
+    await press(desk, "Set the book of 3 bids");
+    await upload(desk, book("second,31,10,", "second,26,60,"), NEW_BIDS);
+    await press(desk, "Seal and send 2 bids");
+    for (const lot of ["second", "first"]) {
+      await typeStep(desk, lot, "5", "1", true);
+      await press(desk, "Seal and send 1 bid");
+    }
+    await upload(desk, market.file("line.csv", ["lot,amount,quantity,line", "second,4,1,2"]), NEW_BIDS);
+    await press(desk, "Seal and send 1 bid");
+    await see(desk, "Not sent yet: 5 instructions");
+  });
+  await see(desk, "Line 2 of second has your bid of 60 MW at 26.00");
+  assert.deepEqual(await market.standing("hydro", auction), [
+    ...["10", "25", "30", "5"].map((price) => `first ${price}.00`),
+    ...["26", "31", "5"].map((price) => `second ${price}.00`),
+  ]);
+  await market.gavel("exchange", "cancel", "queued", "--reason", "Done");
+});
+
+test("in an outage the dialog and the preview go by what waits, which is listed by its step", async () => {
+  const auction = await list("behind", "+102m");
+  await market.bid("hydro", auction, "set", book("first,30,70,base", "first,20,50,peak"));
+  const desk = await market.openAt(auction, address);
+  await row(desk, "peak", "Sealed").waitFor();
+  await inAnOutage(async () => {
+    await upload(desk, book("first,30,10,base"), NEW_AMOUNTS);
+    await press(desk, "Re-price 1 bid");
+    await press(desk, "Change the bid of 30.00 on first");
+    assert.equal(await desk.getByLabel("New quantity").inputValue(), "10");
+    await desk.getByLabel("New price").fill("25");
+    await press(desk, "Replace");
+
+    await press(desk, "Change the bid of 20.00 on first");
+    await press(desk, "Withdraw");
+    await see(desk, "Not sent yet: 3 instructions");
+    await desk.reload();
+    await unsent(desk, "Withdraw 50 MW at 20.00 from first").waitFor();
+    await press(desk, "Change the bid of 20.00 on first");
+    await see(desk, "Your withdrawal of this bid is not sent yet");
+    assert.ok(await button(desk, "Replace").isDisabled());
+    await press(desk, "Keep it");
+
+    await typeStep(desk, "second", "400", "1");
+    await press(desk, "Seal and send 1 bid");
+    await typeStep(desk, "second", "40", "1");
+    await see(desk, "A new bid cannot correct it");
+    assert.ok(await button(desk, "Seal and send 1 bid").isDisabled());
+    await press(desk, "Drop: Bid 1 MW at 400 on second");
+    await press(desk, "Seal and send 1 bid");
+    await unsent(desk, "Bid 1 MW at 40 on second").waitFor();
+  });
+  await row(desk, "1 MW at 40.00", "Sealed").waitFor();
+  await row(desk, "10 MW at 25.00", "Sealed").waitFor();
+  assert.deepEqual(await market.standing("hydro", auction), ["first 25.00", "second 40.00"]);
+  await market.gavel("exchange", "cancel", "behind", "--reason", "Done");
 });
 
 test("the TypeScript client calls the cheapest bids unfunded once the exposure exceeds the funds", async () => {

@@ -1,7 +1,8 @@
 /** What the desk's dialog may send while a change to its line has no receipt. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { OwnBid } from "../src/desk/api.ts";
+import type { OwnBid, Row } from "../src/desk/api.ts";
+import type { Sent } from "../src/desk/instructions.ts";
 import { pin } from "../src/desk/pin.ts";
 
 const step = (line: string, amount: string, quantity: number): OwnBid => ({
@@ -33,4 +34,19 @@ test("it sends nothing while a book may be moving the step, but does if that lea
   assert.equal(tieWhile({ amount: "35.00", quantity: 70, inSet: true }), undefined);
   assert.equal(tieWhile({ withdrawal: true, inSet: true }), undefined);
   assert.deepEqual(tieWhile({ amount: "25.00", quantity: 50, inSet: true }), ["slot 2", "pending"]);
+});
+
+test("a replacement follows only the waiting amounts that the dialog shows, and a withdrawal any", () => {
+  const bid = { ...step("1", "30.00", 70), reference: "base" };
+  const cut = { amount: "30.00", quantity: "10" };
+  const behind = (row: Row, size = 1) => {
+    const file: Sent = { id: "file", kind: "replace", rows: [row], size };
+    const { own, after } = pin(bid, 0, [bid], [file]);
+    return [own?.quantity, after("replace"), after("withdraw")];
+  };
+  for (const name of [{}, { reference: "base" }, { line: "1" }]) {
+    assert.deepEqual(behind({ lot: "first", ...name, ...cut }), ["10", ["file"], ["file"]]);
+  }
+  assert.deepEqual(behind({ lot: "first", reference: "peak", ...cut }), [undefined, [], ["file"]]);
+  assert.deepEqual(behind({ lot: "second", ...cut }, 9), [undefined, [], ["file"]]);
 });

@@ -100,10 +100,12 @@ export interface Form {
   /** The ids of the earlier instructions that the page showed in place of their entries. */
   after?: string[];
   id?: string;
+  /** How to list it, where its rows say too little. */
+  label?: string;
 }
 
 /** An instruction that has had to wait, and has not succeeded. It has only the first of its rows. */
-export interface Waiting extends Pick<Form, "kind" | "rows"> {
+export interface Waiting extends Pick<Form, "kind" | "rows" | "label"> {
   ticket: string;
   id: string;
   auction: Hex;

@@ -1,10 +1,11 @@
 /** The dialog that replaces or withdraws a bid. */
 import { useEffect, useRef } from "preact/hooks";
 import { Notice } from "../ui/parts.tsx";
+import { fits } from "./ahead.ts";
 import { type Auction, type Form, type OwnBid, type Row, waits } from "./api.ts";
 import { inCurves } from "./curves.ts";
 import { fieldsOf } from "./entering.tsx";
-import { isAnswered, type Sent } from "./instructions.ts";
+import { isAnswered, isWaiting, type Sent } from "./instructions.ts";
 import { pending, pin } from "./pin.ts";
 import type { Terms } from "./terms.ts";
 import { amount, ask } from "./words.ts";
@@ -30,11 +31,14 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
   useEffect(() => dialog.current?.showModal(), []);
   const name = { lot: bid.lot, line: bid.line };
   const meant = pending(bid) ?? bid;
-  const { onLot, mayBeMoving, own, tie } = pin(bid, shownMs, bids, sent);
-  const behindBook = sent.some((each) => each.kind === "book" && !isAnswered(each));
+  const { onLot, mayBeMoving, own, tie, after } = pin(bid, shownMs, bids, sent);
+  const isBehindMany = sent.some((each) => !isAnswered(each) && (each.kind === "book" || each.rows.length < each.size));
+  const isLeaving = sent.some((each) => each.kind === "withdraw" && isWaiting(each) && each.rows.some(fits(bid)));
   const give = (kind: Form["kind"], row: Row) => {
     if (tie) {
-      onSend({ kind, rows: [row], ...tie });
+      // The row alone would read as a withdrawal of the whole lot.
+      const label = kind === "withdraw" && onLot.length > 1 ? `Withdraw ${ask(bid)} from ${bid.lot}` : undefined;
+      onSend({ kind, rows: [row], ...tie, after: after(kind), label });
     }
     dialog.current?.close();
   };
@@ -60,9 +64,14 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
             {own.amount}. This comes after that.
           </Notice>
         )}
-        {tie && behindBook && (
+        {tie && isLeaving && (
           <Notice tone="wait">
-            A book that you gave earlier goes first. If it changes this bid, nothing is sent from here.
+            Your withdrawal of this bid is not sent yet. To change the bid instead, drop that first.
+          </Notice>
+        )}
+        {tie && isBehindMany && (
+          <Notice tone="wait">
+            A book or file that you gave earlier goes first. If it changes this bid, a change from here may be stopped.
           </Notice>
         )}
         {mayBeMoving && (
@@ -109,7 +118,7 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
         </div>
         <p class="muted">A new amount ranks as a new bid. A withdrawn bid is still revealed after the close.</p>
         <div class="buttons">
-          <button type="submit" class="primary" disabled={!tie}>
+          <button type="submit" class="primary" disabled={!tie || isLeaving}>
             {waits(bid) ? "Place again" : "Replace"}
           </button>
           <button type="button" disabled={!tie} onClick={() => give("withdraw", name)}>

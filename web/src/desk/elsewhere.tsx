@@ -44,7 +44,8 @@ function Unfinished({ auction, backlog, onChoose }: Props & { auction: Auction }
     <Notice tone={allWait ? "wait" : "bad"}>
       <div class="bar">
         <p>
-          {allWait ? "Not sent yet" : "Not confirmed"} in {auction.name}: {count(own.length, "instruction")}.
+          {allWait ? "Not sent yet" : "Not confirmed"} in {auction.stage === "cancelled" && "the cancelled "}
+          {auction.name}: {count(own.length, "instruction")}.
         </p>
         <button type="button" onClick={() => onChoose(auction.id)}>
           Show {own.length > 1 ? "them" : "it"}

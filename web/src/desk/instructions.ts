@@ -1,5 +1,6 @@
 /** The way of every instruction: from a form to its preview, and from there to its outcome. */
 import { useEffect, useRef, useState } from "preact/hooks";
+import { mayFollow } from "./ahead.ts";
 import {
   type Auction,
   auctionApi,
@@ -25,7 +26,7 @@ export interface Draft {
 }
 
 /** An instruction that the desk has been given. */
-export interface Sent extends Pick<Waiting, "id" | "kind" | "rows" | "size"> {
+export interface Sent extends Pick<Waiting, "id" | "kind" | "rows" | "size" | "label"> {
   wasPreviewed?: boolean;
   /** Whether the trader tried to drop it, and was too late. */
   outranDrop?: boolean;
@@ -116,8 +117,8 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
     cancel();
     // Bad news stays until the next instruction is sent.
     setSent((all) => all.filter(({ answer }) => answer?.outcome.conclusion !== "confirmed"));
-    const after = sent.filter((each) => !isAnswered(each)).map(({ id }) => id);
-    void revise(Promise.resolve(asked).then((form) => ({ ...form, after })));
+    const after = (form: Form) => sent.filter((each) => !isAnswered(each) && mayFollow(form, each)).map(({ id }) => id);
+    void revise(Promise.resolve(asked).then((form) => ({ ...form, after: after(form) })));
   };
 
   /** Only what is placed again depends on the consent, and on the rows that are ticked. */
@@ -142,17 +143,17 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
   /** If it has a slip after all, or its bids have changed since its preview, it is previewed again. */
   const give = async (form: Form, previewed?: Draft) => {
     const id = crypto.randomUUID();
-    const { kind, rows } = form;
+    const { kind, rows, label } = form;
     known.current.add(id);
     cancel();
     const turn = latest.current;
     sent.filter((each) => hasBeenSeen(each) || each.id === previewed?.retries).forEach(dismiss);
-    setSent((all) => [...all, { id, kind, rows, size: rows.length, wasPreviewed: previewed !== undefined }]);
+    setSent((all) => [...all, { id, kind, rows, size: rows.length, label, wasPreviewed: previewed !== undefined }]);
     let early: Promise<Declined | undefined> | undefined;
     try {
       const outcome = await api.send({ ...form, id }, (progress, error) => {
         report(id)(progress, error);
-        if (progress.waiting && kind === "replace" && !previewed) {
+        if (progress.waiting && kind !== "withdraw" && !previewed) {
           early ??= stopIfFaulty(form, progress.ticket).catch(() => undefined);
         }
       });
@@ -181,10 +182,10 @@ export function useInstructions(auction: Auction, backlog: Waiting[], onChange: 
     onChange();
   };
 
-  const adopt = async ({ ticket, id, kind, rows, size, waiting }: Waiting) => {
+  const adopt = async ({ ticket, id, kind, rows, size, label, waiting }: Waiting) => {
     const progress = { ticket, waiting, done: 0, total: 0, at: new Date() };
     known.current.add(id);
-    setSent((all) => [...all.filter((each) => each.id !== id), { id, kind, rows, size, progress }]);
+    setSent((all) => [...all.filter((each) => each.id !== id), { id, kind, rows, size, label, progress }]);
     try {
       const said = await follow(progress, report(id));
       if (!("verdict" in said)) {

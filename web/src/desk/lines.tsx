@@ -10,11 +10,11 @@ export function lineColumn<T extends { line: string }>(rows: T[]): Column<T>[] {
   return rows.some(({ line }) => line !== "1") ? [{ heading: "Line", minor: true, cell }] : [];
 }
 
-/** The lowest number from 2 that none of these has on the lot, so that a bid there takes the place of none. */
+/** The lowest number from 2 that none of these has on the lot, or may get by its position. */
 export function freeLine(lot: string, others: { lot: string; line?: string }[]): string {
-  const taken = new Set(others.filter((bid) => bid.lot === lot).map(({ line }) => line));
-  let line = 2;
-  while (taken.has(String(line))) {
+  const taken = others.filter((bid) => bid.lot === lot).map(({ line }) => line);
+  let line = Math.max(1, taken.filter((given) => !given).length) + 1;
+  while (taken.includes(String(line))) {
     line++;
   }
   return String(line);

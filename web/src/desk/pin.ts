@@ -1,5 +1,6 @@
 /** Ties an instruction that has no preview to the bid that the trader chose. */
-import { type OwnBid, type Row, stands, waits } from "./api.ts";
+import { fits } from "./ahead.ts";
+import { type Form, type OwnBid, stands, waits } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import { ask, isNumbered } from "./words.ts";
 
@@ -13,16 +14,17 @@ export const pending = ({ change }: OwnBid) => (change && !change.failed && !cha
  * @param sent what the desk was given lately, which the table may not show yet
  */
 export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) {
-  const isNamed = ({ lot, line }: Pick<Row, "lot" | "line">) => lot === bid.lot && line === bid.line;
   const onLot = bids.filter((other) => other.lot === bid.lot && (stands(other) || waits(other)));
-  const now = onLot.find(isNamed);
-  // New amounts leave a bid the same bid, so an action may follow those that the page itself shows.
+  const now = onLot.find(({ line }) => line === bid.line);
+  // New amounts leave a bid the same bid, so a withdrawal may follow any.
   const repriced = sent.filter(
     ({ kind, answer, error }) =>
       kind === "replace" &&
       (answer ? answer.atMs > shownMs && answer.outcome.conclusion !== "needs_attention" : !error),
   );
-  const isOwn = repriced.some(({ answer }) => answer?.outcome.rows.some((row) => now && row.bid?.slot === now.slot));
+  // A replacement repeats the MW that the dialog shows, so it follows only those whose row is shown there.
+  const told = repriced.filter(({ rows }) => rows.some(fits(bid)));
+  const isOwn = told.some(({ answer }) => answer?.outcome.rows.some((row) => now && row.bid?.slot === now.slot));
   const change = now?.change?.failed ? undefined : now?.change;
   const isSame =
     now !== undefined &&
@@ -38,11 +40,10 @@ export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) 
     onLot,
     mayBeMoving,
     /** The page's own latest row for it, which the bid does not show. */
-    own: repriced.flatMap(({ rows }) => rows).findLast(isNamed),
+    own: told.flatMap(({ rows }) => rows).findLast(fits(bid)),
+    /** Those of the new amounts that an action may override. */
+    after: (kind: Form["kind"]) => (kind === "withdraw" ? repriced : told).map(({ id }) => id),
     /** Absent if nothing may be sent. The table is some seconds old, so the desk checks too. */
-    tie:
-      isSame && !mayBeMoving
-        ? { shown: change ? [now.slot, change.slot] : [now.slot], after: repriced.map(({ id }) => id) }
-        : undefined,
+    tie: isSame && !mayBeMoving ? { shown: change ? [now.slot, change.slot] : [now.slot] } : undefined,
   };
 }

@@ -3,12 +3,13 @@ import { useEffect, useMemo, useRef } from "preact/hooks";
 import { count, date, money, number, sum } from "../ui/format.ts";
 import { Figures, Notice, Pill } from "../ui/parts.tsx";
 import { type Column, Table } from "../ui/table.tsx";
+import { inTheWay } from "./ahead.ts";
 import { type Auction, cents, type Form, type Row, type Slip, type Step, stands, waits } from "./api.ts";
 import { inCurves } from "./curves.ts";
-import type { Draft } from "./instructions.ts";
+import type { Draft, Sent } from "./instructions.ts";
 import { lineColumn } from "./lines.tsx";
 import type { Terms } from "./terms.ts";
-import { amount, ask, lines, names, sentence } from "./words.ts";
+import { amount, ask, describe, lines, names, sentence } from "./words.ts";
 
 const VERBS: Record<Form["kind"], string> = {
   place: "Seal and send",
@@ -194,8 +195,8 @@ interface Props {
   draft: Draft;
   /** While the plan is older than the form. */
   checking: boolean;
-  /** How many earlier instructions are not sent yet. */
-  unsent: number;
+  /** The earlier instructions that are not sent yet. */
+  unsent: Sent[];
   onEdit(form: Form): void;
   onSend(): void;
   onCancel(): void;
@@ -224,6 +225,8 @@ export function Preview({
   const allowed = new Set(form.allow);
   const isMeant = sent.every((step) => step.slips.every(({ id }) => allowed.has(id)));
   const moved = steps.filter(({ ranksAnew }) => ranksAnew);
+  const obstacle = inTheWay(form, unsent, terms.divisible);
+  const canSend = !checking && isMeant && (size > 0 || isBook) && plan.mistakes.length === 0 && !obstacle;
   const top = useRef<HTMLElement>(null);
   // Not the button: the Enter that asked for the preview must not send it too.
   useEffect(() => top.current?.focus(), []);
@@ -244,11 +247,18 @@ export function Preview({
             or a line to keep its place.
           </Notice>
         )}
-        {(plan.doubt || unsent > 0) && (
+        {(plan.doubt || unsent.length > 0) && (
           <Notice tone="wait">
             {plan.doubt &&
               "This preview may be out of date, since too few validators answered. It is checked again before anything is sent. "}
-            {unsent > 0 && `It leaves out ${count(unsent, "instruction")} not sent yet, which will go first.`}
+            {unsent.length > 0 &&
+              `It leaves out ${count(unsent.length, "instruction")} not sent yet, which will go first.`}
+          </Notice>
+        )}
+        {obstacle && (
+          <Notice tone="bad">
+            “{describe(obstacle)}” goes first. A new bid cannot correct it, so drop it. To have both, cancel this and
+            tick “Add a further bid”.
           </Notice>
         )}
         {overrides && <Notice tone="wait">This will stand, even if the bids change before you send it.</Notice>}
@@ -257,12 +267,7 @@ export function Preview({
         )}
         <Slips slips={slips} allowed={allowed} onAllow={(allow) => onEdit({ ...form, allow })} />
         <div class="buttons">
-          <button
-            type="button"
-            class="primary"
-            disabled={checking || !isMeant || (size === 0 && !isBook) || plan.mistakes.length > 0}
-            onClick={onSend}
-          >
+          <button type="button" class="primary" disabled={!canSend} onClick={onSend}>
             {VERBS[form.kind]} {count(size, "bid")}
           </button>
           <button type="button" onClick={onCancel}>

@@ -38,6 +38,7 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
   // After a postponement the way round a mistake is to leave bids out, which takes the preview.
   const isFaulty = draft !== undefined && draft.form.kind !== "again" && draft.plan.mistakes.length > 0;
   const shown = isFaulty ? undefined : draft;
+  const placing = sent.filter(({ kind, error }) => (kind === "place" || kind === "book") && !error);
   return (
     <>
       {isFaulty && (
@@ -57,7 +58,7 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
           auction={auction}
           draft={shown}
           checking={checking}
-          unsent={sent.filter(isWaiting).length}
+          unsent={sent.filter(isWaiting)}
           onEdit={edit}
           onSend={() => {
             setRound(round + 1);
@@ -82,7 +83,7 @@ function Giving({ auction, terms, bidding, bids, instructions }: GivingProps) {
         open={bidding}
         hidden={shown !== undefined}
         bids={bids}
-        given={sent.filter(({ kind, error }) => kind === "place" && !error).flatMap(({ rows }) => rows)}
+        given={placing.flatMap(({ rows }) => rows)}
         round={round}
         onEdit={cancel}
         onForm={preview}

@@ -53,7 +53,15 @@ const place = ({ lot, line = "", reference }: Row) =>
   lot + (reference ? ` (${reference})` : line && line !== "1" && isNumbered(line) ? `, line ${line}` : "");
 
 /** An instruction in a few words, with its amounts as they were given. */
-export function describe({ kind, rows, size }: Pick<Form, "kind" | "rows"> & { size: number }): string {
+export function describe({
+  kind,
+  rows,
+  size,
+  label,
+}: Pick<Form, "kind" | "rows" | "label"> & { size: number }): string {
+  if (label) {
+    return label;
+  }
   const only = size === 1 ? rows[0] : undefined;
   const offer = `${only?.quantity ? `${only.quantity} MW at ` : ""}${only?.amount}`;
   const lots =

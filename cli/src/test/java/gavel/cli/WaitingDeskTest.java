@@ -114,6 +114,21 @@ class WaitingDeskTest {
         assertThat(player.charged()).containsExactly("north 100");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRestIsPlacedAgainOnlyIfTheChangeBeforeThatWasMade(boolean isMade) throws Exception {
+        assertThat(player.run(player.home, "bid place south 90").exit()).isZero();
+        player.postpone(Player.LOTS);
+        auction = "/api/auctions/" + player.auction().id();
+        assertThat(desk.get(auction + "/bids").statusCode()).isEqualTo(200);
+        String again = during(Fault.OUTAGE, () -> {
+            String lower = give("place", isMade ? "north" : "nroth", 80);
+            return give("{\"kind\": \"again\", \"rows\": [], \"after\": [\"" + lower + "\"]}");
+        });
+        assertThat(answer(again).statusCode()).isEqualTo(isMade ? 200 : 409);
+        assertThat(player.charged()).isEqualTo(isMade ? List.of("north 80", "south 90") : List.of());
+    }
+
     private <T> T during(Fault fault, Callable<T> work) {
         return player.during(Set.of(fault), () -> {
             try {
@@ -130,7 +145,11 @@ class WaitingDeskTest {
 
     /** Returns its ticket. */
     private String give(String kind, String lot, int amount) throws IOException, InterruptedException {
-        HttpResponse<String> reply = desk.postForTicket(auction + "/send", form(kind, lot, amount));
+        return give(form(kind, lot, amount));
+    }
+
+    private String give(String form) throws IOException, InterruptedException {
+        HttpResponse<String> reply = desk.postForTicket(auction + "/send", form);
         JsonNode ticket = Venue.json(reply.body());
         assertThat(ticket.path("waiting").asBoolean()).as(reply.body()).isTrue();
         return ticket.path("ticket").asText();

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,14 @@ final class Backlog {
      * @param waiting false once it is being sent, or has failed
      */
     record Listed(
-            String ticket, String id, Digest auction, Form.Kind kind, int size, List<Form.Row> rows, boolean waiting) {}
+            String ticket,
+            String id,
+            Digest auction,
+            Form.Kind kind,
+            int size,
+            List<Form.Row> rows,
+            Optional<String> label,
+            boolean waiting) {}
 
     /** An instruction's place in the order. It is taken before the call's body is read, since a long one takes longer. */
     final class Place {
@@ -79,6 +87,7 @@ final class Backlog {
                         form.kind(),
                         form.rows().size(),
                         form.rows().stream().limit(ROWS_LISTED).toList(),
+                        form.label(),
                         true);
                 return earlier;
             }
@@ -87,13 +96,19 @@ final class Backlog {
         private Optional<Listed> listing() {
             return Optional.ofNullable(listed)
                     .map(it -> new Listed(
-                            ticket, it.id(), auction, it.kind(), it.size(), it.rows(), instruction.isWaiting()));
+                            ticket,
+                            it.id(),
+                            auction,
+                            it.kind(),
+                            it.size(),
+                            it.rows(),
+                            it.label(),
+                            instruction.isWaiting()));
         }
 
         /** Whether a trader who has looked away has yet to hear of it. */
         private boolean isNews() {
-            Answer answer = instruction.answer.getNow(null);
-            return instruction.hasWaited() && !isDismissed && (answer == null || !answer.isSuccess());
+            return instruction.hasWaited() && !isDismissed && (!instruction.answer.isDone() || instruction.hasFailed());
         }
     }
 
@@ -124,13 +139,16 @@ final class Backlog {
 
     /** Gives the entries that the instructions with these ids have stored by then, even once they are forgotten here. */
     synchronized Supplier<Set<Digest>> slotsOf(Set<String> ids) {
-        List<Instruction> named = places.stream()
-                .filter(place -> place.listed != null && ids.contains(place.listed.id()))
-                .map(place -> place.instruction)
-                .toList();
+        List<Instruction> named = named(ids);
         return () -> named.stream()
                 .flatMap(instruction -> instruction.slots().stream())
                 .collect(Collectors.toSet());
+    }
+
+    /** Says whether one of them has by then ended without success. */
+    synchronized BooleanSupplier anyFailed(Set<String> ids) {
+        List<Instruction> named = named(ids);
+        return () -> named.stream().anyMatch(Instruction::hasFailed);
     }
 
     /** Any number of pages may follow an instruction that is here. */
@@ -158,6 +176,13 @@ final class Backlog {
                 .map(place -> place.instruction)
                 .filter(instruction -> instruction.isWaiting() && instruction.drop("the desk was stopped first"))
                 .count();
+    }
+
+    private List<Instruction> named(Set<String> ids) {
+        return places.stream()
+                .filter(place -> place.listed != null && ids.contains(place.listed.id()))
+                .map(place -> place.instruction)
+                .toList();
     }
 
     private Optional<Place> find(String ticket) {

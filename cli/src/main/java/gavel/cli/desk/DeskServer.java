@@ -1,6 +1,7 @@
 package gavel.cli.desk;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Caller;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -121,8 +123,16 @@ final class DeskServer implements AutoCloseable {
         take(router.post(AUCTION + "send"), desk, http -> {
             Form form = form(http);
             Supplier<Consent> consent = consent(form);
-            return new Body(
-                    form, (bids, request, progress, caller) -> bids.send(request, consent.get(), progress, caller));
+            BooleanSupplier anEarlierFailed = backlog.anyFailed(form.after().orElse(Set.of()));
+            return new Body(form, (bids, request, progress, caller) -> {
+                // It would bring back the very bid that the other was to lower or withdraw.
+                if (form.kind() == Form.Kind.AGAIN && anEarlierFailed.getAsBoolean()) {
+                    throw new ClusterException(
+                            true,
+                            "nothing was sent or stored: an instruction that was to go first was not confirmed, so the waiting bids are not placed again");
+                }
+                return bids.send(request, consent.get(), progress, caller);
+            });
         });
         take(router.post(AUCTION + "book"), desk, http -> {
             Form.Book book = Json.decode(Form.Book.class, bytes(http));

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * @param shown see {@link Consent}
  * @param id the caller's own name for it
  * @param after the ids of earlier instructions that the trader knows of. What they store counts as shown
+ * @param label a few words by which pages list it while it waits
  */
 record Form(
         Kind kind,
@@ -36,9 +37,10 @@ record Form(
         Optional<Set<String>> allow,
         Optional<Set<Digest>> shown,
         Optional<String> id,
-        Optional<Set<String>> after) {
+        Optional<Set<String>> after,
+        Optional<String> label) {
     Form(Kind kind, List<Row> rows) {
-        this(kind, rows, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+        this(kind, rows, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     enum Kind {

@@ -105,6 +105,10 @@ final class Instruction implements Caller {
         return state == State.WAITING;
     }
 
+    boolean hasFailed() {
+        return answer.isDone() && !answer.join().isSuccess();
+    }
+
     /** Whether it waits, or did, for longer than its trader can be expected to watch. */
     synchronized boolean hasWaited() {
         return isWaiting() ? came.until(Moment.now()).compareTo(USUAL) > 0 : wasSlow;
