@@ -69,6 +69,21 @@ def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
         auction.awards(timeout=0.1)
 
 
+def test_a_row_is_added_to_a_listed_book_and_a_gap_is_a_mistake_only_where_there_are_deposits(market, desk):
+    limited = desk.auction(market.list("grown"))
+    limited.set_book([BOOK[3]])
+    frame = pandas.concat([pandas.DataFrame(limited.book()), pandas.DataFrame([BOOK[1]])])
+    assert counts(limited.set_book(frame)) == (1, 0, 0, 1)
+    for allow in ("range", ["ranges"]):
+        with pytest.raises(BadInput, match="allow is a list"):
+            limited.set_book(frame, allow=allow)
+    market.gavel("exchange cancel grown --reason Done")
+    funded = desk.auction(market.list("funded", collateral="deposit"))
+    with pytest.raises(BadInput, match="row 0, column deposit"):
+        funded.set_book([BOOK[3] | {"deposit": float("nan")}])
+    market.gavel("exchange cancel funded --reason Done")
+
+
 def test_a_book_says_when_a_step_with_no_name_ranks_anew(market, desk):
     auction = desk.auction(market.list("steps"))
     steps = [{"lot": "first", "amount": amount, "quantity": 5} for amount in (9, 8)]

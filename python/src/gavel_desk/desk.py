@@ -88,7 +88,9 @@ class Auction:
             raise BadInput(
                 f"this could repeat a book for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
             )
-        encoded = encode(rows, lambda lot: self._deliveries.get(lot))
+        if not set(allow) <= {"range", "deposit"}:
+            raise BadInput(f"nothing was sent: allow is a list that may have 'range' and 'deposit', not {allow!r}")
+        encoded = encode(rows, lambda lot: self._deliveries.get(lot), self._takes_deposits)
         try:
             answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)}, given_ns)
         except Declined:
@@ -167,14 +169,16 @@ class Auction:
     def _deliveries(self) -> dict[str, dict[str, Any]]:
         return {lot["name"]: _delivery(lot) for lot in self._listing["lots"]}
 
+    def _takes_deposits(self) -> bool:
+        return bool(self._listing.get("rules", {}).get("collateral") != "limit")
+
     def _bid(self, bid: dict[str, Any]) -> dict[str, Any]:
-        under_limit = self._listing.get("rules", {}).get("collateral") == "limit"
         return {
             **self._deliveries.get(bid["lot"], _NO_DELIVERY),
             "lot": bid["lot"],
             "amount": _money(bid.get("amount")),
             "quantity": bid.get("quantity"),
-            "deposit": None if under_limit else Decimal(bid["deposit"]),
+            "deposit": Decimal(bid["deposit"]) if self._takes_deposits() else None,
             "reference": bid["reference"],
             "line": bid["line"] if len(bid["line"]) == _HASHED_LINE_DIGITS else int(bid["line"]),
         }

@@ -40,9 +40,9 @@ _WRITTEN = re.compile(r"-?[0-9]+(\.[0-9]{1,2})?")
 _PRINTED = re.compile(r"-?[0-9]+(\.[0-9]+)?(e[+-]?[0-9]{1,2})?", re.IGNORECASE)
 
 
-def encode(rows: Rows, deliveries: Deliveries) -> list[dict[str, object]]:
+def encode(rows: Rows, deliveries: Deliveries, takes_deposits: Callable[[], bool]) -> list[dict[str, object]]:
     mistakes: list[str] = []
-    encoded = [_encode_row(number, row, deliveries, mistakes) for number, row in enumerate(_each(rows))]
+    encoded = [_encode_row(number, row, deliveries, takes_deposits, mistakes) for number, row in enumerate(_each(rows))]
     if not encoded and not (isinstance(rows, Sized) and len(rows) == 0):
         raise BadInput(
             "nothing was sent: this gave no rows, as a generator does that is used up."
@@ -88,7 +88,9 @@ def _frame_rows(frame: Frame) -> Iterator[dict[object, object]]:
         yield row
 
 
-def _encode_row(number: int, row: object, deliveries: Deliveries, mistakes: list[str]) -> dict[str, object]:
+def _encode_row(
+    number: int, row: object, deliveries: Deliveries, takes_deposits: Callable[[], bool], mistakes: list[str]
+) -> dict[str, object]:
     encoded: dict[str, object] = {"number": number}
     cells = vars(row) if isinstance(row, Bid) else row
     if not isinstance(cells, Mapping):
@@ -98,6 +100,8 @@ def _encode_row(number: int, row: object, deliveries: Deliveries, mistakes: list
         try:
             if column in _DELIVERY:
                 _check_delivery(column, value, deliveries(str(cells.get("lot")).strip()))
+            elif column == "deposit" and _is_gap(value) and not takes_deposits():
+                continue
             elif (text := _cell(column, value)) is not None:
                 encoded[column] = text
         except ValueError as error:
