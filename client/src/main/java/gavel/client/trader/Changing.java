@@ -7,6 +7,7 @@ import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class Changing {
     private final Set<LineId> claimed = new HashSet<>();
     private final Set<String> touchedLots = new HashSet<>();
     private final Set<String> sweptLots = new HashSet<>();
+    private final Map<String, Map<Ask, Word>> liveByAsk = new HashMap<>();
 
     Changing(Planner planner) {
         this.planner = planner;
@@ -117,8 +119,14 @@ final class Changing {
         // A bid may be on its way to the line that the name itself decides.
         Optional<LineId> decided = decidedLine(name)
                 .filter(id -> !isLive && view.line(id).shown().isEmpty() && (found.isPresent() || !name.asks()));
+        Optional<Word> moved = found.filter(_ -> !isLive).flatMap(bid -> movedFrom(name, bid));
         if (bids.size() > 1) {
             mistake(name, name.ambiguity(bids.size()));
+        } else if (moved.isPresent()) {
+            mistake(
+                    name,
+                    "this bid has left its line, and one like it is on line %s of %s: if you mean that one, give its line"
+                            .formatted(moved.get().id.line(), moved.get().id.lot()));
         } else if (found.filter(bid -> !isDescribedBy(name, bid)).isPresent()) {
             mistake(
                     name,
@@ -128,6 +136,26 @@ final class Changing {
             decided.or(() -> found.map(bid -> bid.id))
                     .ifPresentOrElse(id -> withdraw(name, id, found), () -> mistake(name, finder.unknown(name)));
         }
+    }
+
+    /** A bid on another line that has the ended one's reference, or that asks the same where a book ended it. */
+    private Optional<Word> movedFrom(BidName name, Word ended) {
+        String lot = ended.id.lot();
+        if (!name.reference().isEmpty()) {
+            return finder.live(BidName.of(lot, name.reference())).stream().findFirst();
+        }
+        boolean wasSwept = view.line(ended.id).above(ended).anyMatch(Word::isCommit);
+        return ended.amount
+                .filter(_ -> wasSwept)
+                .map(ask -> liveByAsk.computeIfAbsent(lot, this::liveOn).get(ask));
+    }
+
+    private Map<Ask, Word> liveOn(String lot) {
+        Map<Ask, Word> bids = new HashMap<>();
+        view.on(lot).stream()
+                .flatMap(line -> line.liveBid().stream())
+                .forEach(bid -> bid.amount.ifPresent(ask -> bids.putIfAbsent(ask, bid)));
+        return bids;
     }
 
     private Optional<LineId> decidedLine(BidName name) {

@@ -267,28 +267,29 @@ final class View {
     /** By lot and line, the highest {@link Sets staged} member that would override what stands if its commit arrived. */
     Map<String, Map<Line, Word>> staged() {
         if (staged == null) {
-            staged = present()
-                    .sets()
-                    .uncommitted()
-                    .flatMap(List::stream)
-                    .filter(word -> isOpen()
-                            && !isVoid(word)
-                            && Stream.concat(
-                                            line(word.id)
-                                                    .firm()
-                                                    .filter(firm -> !firm.endsOnlyItsBid() || firm.mark == word.mark)
-                                                    .stream(),
-                                            present()
-                                                    .lines()
-                                                    .sweeps(word.id.lot())
-                                                    .filter(Word::isProven))
-                                    .noneMatch(firm -> !isVoid(firm) && firm.precedence.overrides(word.precedence)))
+            staged = stagedMembers()
                     .collect(Collectors.groupingBy(
                             word -> word.id.lot(),
                             TreeMap::new,
                             Collectors.toMap(word -> word.id.line(), word -> word, BinaryOperator.maxBy(order()))));
         }
         return staged;
+    }
+
+    private Stream<Word> stagedMembers() {
+        return present()
+                .sets()
+                .uncommitted()
+                .flatMap(List::stream)
+                .filter(word -> isOpen()
+                        && !isVoid(word)
+                        && Stream.concat(
+                                        line(word.id)
+                                                .firm()
+                                                .filter(firm -> !firm.endsOnlyItsBid() || firm.mark == word.mark)
+                                                .stream(),
+                                        present().lines().sweeps(word.id.lot()).filter(Word::isProven))
+                                .noneMatch(firm -> !isVoid(firm) && firm.precedence.overrides(word.precedence)));
     }
 
     /** Says so if a book without a commit would change any of these lots. No folder can tell whether its commit is on its way. */
@@ -322,11 +323,12 @@ final class View {
                                 .flatMap(line -> line.liveBid().stream())
                                 .anyMatch(bid -> LotHistory.sweeps(member.precedence.date(), bid.precedence.date()))));
         return Stream.concat(
-                staged().entrySet().stream()
-                        .filter(lot -> lots.test(lot.getKey())
-                                && lot.getValue().values().stream()
-                                        .anyMatch(isOfSuchASet.and(member -> member.mark != Word.FILLER)))
-                        .map(Map.Entry::getKey),
+                stagedMembers()
+                        .filter(isOfSuchASet.and(member -> member.mark != Word.FILLER))
+                        .map(member -> member.id.lot())
+                        .filter(lots)
+                        .distinct()
+                        .sorted(),
                 bySweep);
     }
 
