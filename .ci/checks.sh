@@ -32,19 +32,18 @@ run_test() {
   maven -q -T4 -DskipTests verify
   install_built "$wanted"
   (cd "$root/web" && npm ci --ignore-scripts --silent)
-  # The longest come first, and HistoriesTest runs apart so that it cannot start late. The replay needs the environment that Python's check makes.
-  side_by_side cli histories rehearsal web "python replay" "node package client" sim "crypto narrow_vectors core protocol sheet wire" "format lint web_lint"
+  # Busy cores make a real cluster miss a close, so these four take turns. First comes what reads no clock.
+  side_by_side sim core "crypto narrow_vectors" "protocol sheet wire"
+  # Its clusters are the largest, and it judges how soon they take bids.
+  side_by_side rehearsal
+  # HistoriesTest is by far the longest class of cli, and must not start late.
+  side_by_side cli "histories node package client"
+  # The replay needs the environment that Python's check makes.
+  side_by_side web "python replay" "format lint web_lint"
   report
 }
 
 part() {
-  # Busy cores would make a real cluster miss a close. So what reads no clock has only spare time,
-  # and the rehearsals, which judge how soon bids are taken, come before all else.
-  case $name in
-    rehearsal) ;;
-    sim | core | protocol | sheet | wire | format | lint | web_lint) give_way 19 ;;
-    *) give_way 4 ;;
-  esac
   case $name in
     format) maven spotless:check ;;
     lint) rm -rf "$root"/*/target/lint && maven -T2 -fae -Plint -Dspotless.check.skip -Dbuild.folder=target/lint test-compile ;;
@@ -67,22 +66,20 @@ tests_of() {
     grep -q "Tests run: [1-9]" "$logs/$name.log"
 }
 
-# Lowers this subshell's priority. The bash of macOS has no BASHPID.
-give_way() {
-  renice -n "$1" -p "$(exec sh -c 'echo $PPID')" >/dev/null
-}
-
 start() {
   rm -rf "$logs"
   mkdir -p "$logs"
   find_java javac
-  echo "gavel: compiling..."
+  parts=()
+  echo "gavel: compiling. The output of each part will go to $logs."
 }
 
 # Each argument is a list of parts that run in turn. One list runs for every three cores.
 side_by_side() {
-  read -ra parts <<<"$*"
-  echo "gavel: running $*. Their output goes to $logs."
+  local names
+  read -ra names <<<"$*"
+  parts+=("${names[@]}")
+  echo "gavel: running $*..."
   printf '%s\n' "$@" | xargs -L 1 -P $(((cores + 2) / 3)) "$root/gavel" parts
 }
 

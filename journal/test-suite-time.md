@@ -26,8 +26,14 @@ By 5.0.0 a whole run took 25 minutes, and there was nothing quicker than naming 
 
 The linters compile into `target/lint`, so they are no longer before the tests.
 
-Real clusters are the risk. At a load of 90, `SeveralDaysTest` found bids passed over, as it should on so slow a machine. So the parts have three priorities: the rehearsals,
-then the other real clusters, and last what reads no clock. `HistoriesTest` is a part of its own, since it took 393 s of the 2,400 that `cli`'s classes took, and could start last.
+Real clusters are the risk. At a load of 90, `SeveralDaysTest` found bids passed over, as it should on so slow a machine.
+
+| option | what happened |
+| --- | --- |
+| all parts at once, with three levels of `nice`: the rehearsals, the other real clusters, and what reads no clock | its one run met other work and a host that took 37% of the processor time. The load reached 390, 18 tests with real clusters failed, and it was stopped. That proves little, but `nice` cannot help against a host, and the parts alone had some 20 clusters up |
+| **four stages: what reads no clock, the rehearsals alone, the other Java clusters, and the web with Python and the linters** | built. It is slower, since a stage waits for its longest part. Each part reports its CPU time, by which stages could be joined |
+
+`HistoriesTest` is a part of its own, since it took 393 s of the 2,400 that `cli`'s classes took, and could start last.
 
 These were measured on 11 of 32 cores, with other work keeping the load at 40 to 90:
 
