@@ -74,6 +74,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Workers](workers.md) | a pool for each priority |
 | [JVM flags](jvm.md) | G1, and less inlining |
 | [Warming up](warm-up.md) | practice auctions after each start |
+| [The layout](layout.md) | modules and packages, each with one job |
 | **Clients** | |
 | [No instruction without the time](no-instruction-without-the-time.md) | a command waits for the validators' time, and seals once |
 | [Lines from the request](lines-from-the-request.md) | the request alone decides a bid's line |
@@ -130,6 +131,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Checks, each by a model that wrote none of the code** | |
+| [A trader's trial of 6.0.0](trader-trial-of-6.md) | what a model tester found through every interface, and two finds that stay as rules |
 | [A second reading of 6.0.0](second-reading-of-6.md) | the changed tests, and three arguments |
 | [The promises](promise-check.md) | the first check of the promises under faults |
 | [The secrecy argument](secrecy-review.md) | the argument, read against the code |
