@@ -184,7 +184,7 @@ components:
         deposit: {type: string}
         reference: {type: string}
         line: {type: string}
-        slot: {description: As a saved list has it. It names no bid. A row that has it needs a line or a reference too., type: string}
+        slot: {description: As a saved list has it. It names no bid. A change that has it needs a line or a reference too. In a new bid or a book it keeps a reference whose text is unknown., type: string}
         unreferenced: {description: The file's cell for the reference is empty. On a lot that has had a bid with none it means no bid that has one., type: boolean}
         delivery: {description: "A saved list's `border`, `eic`, `delivery_start` and `minutes`. A bid or replacement is refused if its lot has others.", type: object, additionalProperties: {type: string}}
         number: {type: integer}

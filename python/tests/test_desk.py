@@ -1,6 +1,7 @@
 """A trader's day, against a real desk."""
 
 import os
+import shutil
 import signal
 from datetime import datetime
 from decimal import Decimal
@@ -82,6 +83,16 @@ def test_a_row_is_added_to_a_listed_book_and_a_gap_is_a_mistake_only_where_there
     with pytest.raises(BadInput, match="row 0, column deposit"):
         funded.set_book([BOOK[3] | {"deposit": float("nan")}])
     market.gavel("exchange cancel funded --reason Done")
+
+
+def test_a_listed_book_keeps_a_reference_that_only_another_machine_knows(market, desk):
+    auction = desk.auction(market.list("shared"))
+    shutil.copytree(market.folder / "hydro", market.folder / "other")
+    market.gavel("bid place cable 50 --reference mine --auction shared --account other")
+    assert counts(auction.set_book(pandas.DataFrame(auction.book()))) == (0, 0, 0, 1)
+    market.gavel("bid withdraw mine --auction shared --account other")
+    assert auction.book() == []
+    market.gavel("exchange cancel shared --reason Done")
 
 
 def test_a_book_says_when_a_step_with_no_name_ranks_anew(market, desk):

@@ -128,10 +128,7 @@ class Auction:
     def statement(self) -> Statement:
         """Every bid with its state, also when `book` would raise."""
         answer = self._connection.get(self._path + "bids?earlier=false")
-        bids = [
-            ListedBid(**self._bid(bid), state=bid["state"], status=bid.get("status"), slot=bid["slot"])
-            for bid in answer["bids"]
-        ]
+        bids = [ListedBid(**self._bid(bid), state=bid["state"], status=bid.get("status")) for bid in answer["bids"]]
         caveats = answer["caveats"]
         return Statement(
             bids, _money(answer.get("exposure")), caveats.get("doubt"), caveats["alerts"], caveats["notes"]
@@ -181,6 +178,7 @@ class Auction:
             "deposit": Decimal(bid["deposit"]) if self._takes_deposits() else None,
             "reference": bid["reference"],
             "line": bid["line"] if len(bid["line"]) == _HASHED_LINE_DIGITS else int(bid["line"]),
+            "slot": bid["slot"],
         }
 
 

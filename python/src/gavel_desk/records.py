@@ -1,6 +1,6 @@
 """What the desk answers. `pandas.DataFrame` makes a table of a list of any of these."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from decimal import Decimal
 
@@ -32,6 +32,7 @@ class Bid(OnLot):
 
     `amount` is None if a program sealed the bid so that the key cannot read it.
     `line` is a number, or 32 hex digits if it follows from the reference.
+    `slot` identifies its latest entry. In a book it only keeps a reference whose text this machine lacks.
     """
 
     amount: Decimal | None
@@ -39,6 +40,7 @@ class Bid(OnLot):
     deposit: Decimal | None
     reference: str
     line: int | str
+    slot: str = field(default="", kw_only=True, compare=False)
 
 
 @dataclass(frozen=True)
@@ -47,7 +49,6 @@ class ListedBid(Bid):
 
     state: str
     status: str | None
-    slot: str
 
 
 @dataclass(frozen=True)

@@ -181,6 +181,7 @@ _COLUMNS: dict[str, Callable[[object], str]] = {
     "deposit": _money,
     "reference": _text,
     "line": _line,
+    "slot": _text,
 }
 # A book that was listed has these too, and can be set again as it is.
 _DELIVERY = {"border", "eic", "delivery_start", "minutes"}
