@@ -122,7 +122,7 @@ test("the client and the command give a named step one line, through postponemen
   ];
   await market.gavel("exchange", "list", ...terms(lots("east", "west"), 1));
   const first = (await market.client.auction("steps")).id;
-  const rows = ["lot,amount,quantity,reference", "east,7,1,base", "east,8,1,peak", "east,9,1,top"];
+  const rows = ["lot,amount,quantity,reference,line", "east,7,1,base,", "east,8,1,peak,", "east,9,1,top,1"];
   await market.bid("hydro", first, "send", market.file("curve.csv", rows));
   await market.gavel("exchange", "postpone", ...terms(lots("west", "east"), 2), "--id", first, "--reason", "Gale");
   const { client } = market;
@@ -136,6 +136,13 @@ test("the client and the command give a named step one line, through postponemen
   assert.deepEqual(await market.standing("hydro", second), ["east 5.00", "east 9.00"]);
   await market.bid("hydro", second, "withdraw", "base");
   assert.deepEqual(await market.standing("hydro", second), ["east 9.00"]);
+  // The copy has the mark of the cancelled listing, in which its lot had another position.
+  await client.lines(sealer);
+  const top = { lot: 1, reference: "top", amountCents: 100n, megawatts: 1, depositCents: 500_000n };
+  assert.throws(() => sealer.withdrawal(top), /another line/);
+  assert.throws(() => sealer.bid(top), /another line/);
+  assert.equal((await client.place(sealer.bid({ ...top, line: 1 }))).type, "acknowledged");
+  assert.deepEqual(await market.standing("hydro", second), ["east 1.00"]);
   await cancel("steps");
 });
 

@@ -147,14 +147,18 @@ test("a bid that could not win is not sealed, alone or in a set", () => {
   }
 });
 
-test("a deposit that just covers the bid will do, and under a credit limit any will", () => {
+test("a deposit that just covers the bid will do, and under a credit limit none is shown, whatever is given", () => {
   const rows = [
     { ...ROW, amountCents: 500n },
     { ...STEP, amountCents: 1_000n },
   ];
   assert.equal(newSealer().book(rows).members.length, 2);
   list("day", "DE-FR", "limit");
-  assert.equal(newSealer().book(rows.map((row) => ({ ...row, depositCents: 0n }))).members.length, 2);
+  const entries = [newSealer().bid(ROW), ...newSealer().book([{ ...ROW, depositCents: 0n }, STEP]).members];
+  assert.deepEqual(
+    entries.map((entry) => headerOf(entry).depositCents),
+    [0n, 0n, 0n],
+  );
 });
 
 test("no bid is sealed for a listing that no client has read", () => {

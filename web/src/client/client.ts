@@ -5,7 +5,7 @@ import type { Cluster, Member } from "./cluster.ts";
 import { type Hex, Invalid } from "./codec.ts";
 import { Delivery, Parcel } from "./delivery.ts";
 import { Downloads } from "./downloads.ts";
-import type { Entry } from "./entry.ts";
+import { commitOf, type Entry, headerOf, NO_MARK } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { ownLines } from "./own-lines.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
@@ -39,6 +39,8 @@ export class Client {
   private readonly queued = new Map<string, Parcel[]>();
   /** The auction that was last read. */
   private latest: AuctionInfo | undefined;
+  /** The sealers that have been told of the cancelled listings before their own. */
+  private readonly told = new WeakSet<Sealer>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -102,8 +104,30 @@ export class Client {
       this.auction(sealer.auction),
       knownListing(sealer.auction) ?? this.listing(sealer.auction),
     ]);
+    const hasReferences = recent.entries.some((entry) => !commitOf(entry) && headerOf(entry).mark !== NO_MARK);
+    if (info.stage === "open" && hasReferences && !this.told.has(sealer)) {
+      sealer.seeCancelled(await this.cancelledBefore(info));
+      this.told.add(sealer);
+    }
     const hasLimit = fundsCents !== undefined && listing.rules?.collateral === "limit";
     return withRanks(source, recent, hasLimit, async (read) => ownLines(read, sealer, info, listing, fundsCents));
+  }
+
+  /** The listings whose place this open one took, by the word of 2q - n validators. */
+  private async cancelledBefore({ id, name }: AuctionInfo): Promise<Map<Hex, Listing>> {
+    const agreed = this.agreement();
+    let isWanted = true;
+    const ids = await this.first(async (validator) => {
+      const others = (await validator.auctions(() => isWanted)).filter((it) => it.name === name && it.id !== id);
+      const last = others.slice(others.findLastIndex(({ stage }) => stage !== "cancelled") + 1).map((it) => it.id);
+      return agreed(last.join()) ? last : undefined;
+    }).finally(() => {
+      isWanted = false;
+    });
+    if (ids === undefined) {
+      throw new Error(`no ${this.cluster.overlap} validators agree on the earlier listings of ${name}`);
+    }
+    return new Map(await Promise.all(ids.map(async (each) => [each, await this.listing(each)] as const)));
   }
 
   private sourceOf(sealer: Sealer): Source {

@@ -29,7 +29,7 @@ import { Chain, Links, masked } from "./links.ts";
 import { Digest, EntryQuestion, type Listing, type QuestionBody } from "./records.ts";
 import { type At, Seen } from "./seen.ts";
 import { type SealedSet, slotsHash } from "./sets.ts";
-import { flawOf, isSoldByTheMegawatt, knownListing } from "./terms.ts";
+import { flawOf, isSoldByTheMegawatt, knownListing, takesDeposits } from "./terms.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
 const FIRST_DATE = 2 ** 17;
@@ -62,7 +62,7 @@ export interface Row extends Place {
   amountCents: bigint;
   /** The whole MW that it asks for, on a lot that is sold by the megawatt. They are sealed with the amount. */
   megawatts?: number;
-  /** Validators see it, so it must not follow from the amount. */
+  /** Validators see it, so it must not follow from the amount. Under a credit limit 0 is sealed in its place. */
   depositCents: bigint;
 }
 
@@ -73,7 +73,8 @@ export interface Draft extends Row {
   writeOnly?: boolean;
 }
 
-type Named = At & { mark: Hex };
+/** `former` has the marks that its reference had in cancelled listings, which the copies of their bids keep. */
+type Named = At & { mark: Hex; former: Hex[] };
 
 /** The secret in an account's key file. */
 export function readSeed(json: string): Uint8Array {
@@ -107,6 +108,7 @@ export class Sealer {
   /** The lines of the undated bids that it has seen in a listing from before 6.0.0. No sweep ends those. */
   private readonly undated = new Map<string, At>();
   private terms: Listing | undefined;
+  private cancelled = new Map<Hex, Listing>();
 
   /**
    * @param seeds that of the key which the auction takes, and then those of any newer keys, the newest last. The first alone
@@ -196,12 +198,12 @@ export class Sealer {
   private named(rows: Place[], overrides: boolean): Named[] {
     const counts = new Map<number, number>();
     return rows.map(({ lot, line: given, reference }) => {
-      const mark = this.mark(lot, reference ?? "");
+      const marks = this.marks(lot, reference);
       const line = given ?? this.namedLine({ lot, reference });
       if (line !== undefined) {
-        return { lot, line, mark };
+        return { lot, line, ...marks };
       }
-      const numbered = { lot, line: 1 + (counts.get(lot) ?? 0), mark };
+      const numbered = { lot, line: 1 + (counts.get(lot) ?? 0), ...marks };
       counts.set(lot, numbered.line);
       check(
         overrides || !this.seen.bidOn(numbered),
@@ -216,7 +218,7 @@ export class Sealer {
     const { lot, line, reference }: Place = isPlace ? given : this.see(given);
     const ended = line ?? this.namedLine({ lot, reference });
     check(ended !== undefined, "give the line to withdraw, or use lotWithdrawal for every bid on the lot");
-    return { lot, line: ended, mark: this.mark(lot, reference ?? "") };
+    return { lot, line: ended, ...this.marks(lot, reference) };
   }
 
   private sealSet(bids: Row[], places: Named[], ended: Named[], sweeps: boolean, random: Random): SealedSet {
@@ -287,11 +289,24 @@ export class Sealer {
     return header;
   }
 
+  /** Notes the listings whose place this one took, so that it knows a reference in a bid that was copied from them. */
+  seeCancelled(listings: Map<Hex, Listing>): void {
+    this.cancelled = listings;
+  }
+
+  private marks(lot: number, reference = ""): Pick<Named, "mark" | "former"> {
+    const former = [...(reference ? this.cancelled : [])].flatMap(([auction, { lots }]) => {
+      const position = lots.findIndex(({ name }) => name === this.listing.lots[lot]?.name);
+      return position < 0 ? [] : this.mark(position, reference, auction);
+    });
+    return { mark: this.mark(lot, reference), former };
+  }
+
   /** What stands for a reference in a header. Only the key can work it out. */
-  mark(lot: number, reference: string): Hex {
+  mark(lot: number, reference: string, auction = this.auction): Hex {
     check(!reference || cleaned(reference) !== "", "a reference cannot be blank");
     return reference
-      ? hash("reference-mark", this.#seed, this.auction, int.encode(lot), text.encode(cleaned(reference))).slice(0, 16)
+      ? hash("reference-mark", this.#seed, auction, int.encode(lot), text.encode(cleaned(reference))).slice(0, 16)
       : NO_MARK;
   }
 
@@ -301,7 +316,7 @@ export class Sealer {
    * @param changed the lines that get new values together with these, or undefined for all
    */
   private checkReferences(given: Named[], changed: At[] | undefined): void {
-    const marks = given.map(({ mark }) => mark).filter((mark) => mark !== NO_MARK);
+    const marks = given.flatMap(({ mark, former }) => [mark, ...former]).filter((mark) => mark !== NO_MARK);
     const lines = changed && new Set(changed.map(lineId));
     const staysElsewhere = (mark: Hex) => {
       const bid = this.seen.bidWith(mark);
@@ -356,12 +371,13 @@ export class Sealer {
   }
 
   private header(
-    value: Named & { withdrawal: boolean; depositCents: bigint },
+    value: At & { mark: Hex; withdrawal: boolean; depositCents: bigint },
     plaintext: Uint8Array,
     random: Random,
     revision = this.revisionAbove(this.seen.onLine(value)),
   ): Uint8Array {
-    const header = datedHeader({ ...value, key: this.key, revision });
+    const depositCents = value.withdrawal || !takesDeposits(this.listing) ? 0n : value.depositCents;
+    const header = datedHeader({ ...value, depositCents, key: this.key, revision });
     // One r with two amounts would show their difference, so the salt covers the amount in case `random` repeats itself.
     header.set(hexToBytes(this.secret("entry-salt", header, random(32), plaintext).slice(0, 16)), SALT_AT);
     this.seen.note({ ...value, revision });

@@ -19,6 +19,8 @@ export function noteListing(auction: Hex, listing: Listing): void {
   }
 }
 
+export const takesDeposits = ({ rules }: Listing) => rules?.collateral !== "limit";
+
 export const isSoldByTheMegawatt = ({ lots }: Listing, lot: number) => Boolean(lots[lot]?.product?.quantity);
 
 /** The most that so many MW at this price can cost on the lot, or the price itself if the lot is sold whole. */
@@ -43,8 +45,7 @@ export function flawOf(
   if (isSoldByTheMegawatt(listing, lot) && !(megawatts >= 1 && megawatts <= MOST_MEGAWATTS)) {
     return `${name} is sold by the megawatt, so give megawatts from 1 to ${MOST_MEGAWATTS}`;
   }
-  const needsDeposit = listing.rules?.collateral !== "limit";
-  return needsDeposit && coverCents(listing, lot, amountCents, BigInt(megawatts)) > depositCents
+  return takesDeposits(listing) && coverCents(listing, lot, amountCents, BigInt(megawatts)) > depositCents
     ? `the deposit does not cover what the bid on ${name} could cost`
     : undefined;
 }

@@ -127,10 +127,12 @@ export class Validator {
     return info;
   }
 
-  /** Its word, oldest first. */
-  async auctions(from = 0): Promise<AuctionInfo[]> {
+  /** Its word, oldest first. A liar's list need never end, so it reads on only while that is wanted. */
+  async auctions(isWanted = () => true, from = 0): Promise<AuctionInfo[]> {
     const { auctions, next } = await this.ask(Auctions, 0, `/v1/auctions?from=${from}&${EDITION}`);
-    return next !== undefined && next > from ? auctions.concat(await this.auctions(next)) : auctions;
+    return next !== undefined && next > from && isWanted()
+      ? auctions.concat(await this.auctions(isWanted, next))
+      : auctions;
   }
 
   /** That there has been no handover is only its word. */
