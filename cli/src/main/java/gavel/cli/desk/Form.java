@@ -72,7 +72,7 @@ record Form(
             Optional<Long> number) {
 
         private static Row of(Wish wish) {
-            BidName name = new BidName("", wish.lot(), wish.reference(), wish.line(), wish.row());
+            BidName name = new BidName(wish.slot(), wish.lot(), wish.reference(), wish.line(), wish.row());
             return of(name, Optional.of(wish.amount()), wish.quantity(), wish.deposit(), wish.delivery());
         }
 

@@ -77,7 +77,9 @@ final class Changing {
         BidName name = finder.spelledOut(row.bid());
         String lot = old.id.lot();
         Money deposit = row.deposit().orElse(old.deposit);
-        Optional<String> problem = limits.misfit(lot, row).or(() -> limits.uncovered(lot, row.ask(), deposit));
+        Optional<String> problem = limits.misfit(lot, row)
+                .or(() -> movedSinceListed(row.bid(), old).map(Changing::hasMovedTo))
+                .or(() -> limits.uncovered(lot, row.ask(), deposit));
         if (problem.isPresent()) {
             mistake(name, problem.get());
             return;
@@ -119,14 +121,12 @@ final class Changing {
         // A bid may be on its way to the line that the name itself decides.
         Optional<LineId> decided = decidedLine(name)
                 .filter(id -> !isLive && view.line(id).shown().isEmpty() && (found.isPresent() || !name.asks()));
-        Optional<Word> moved = found.filter(_ -> !isLive).flatMap(bid -> movedFrom(name, bid));
+        Optional<Word> moved =
+                isLive ? Optional.empty() : withItsReference(name).or(() -> found.flatMap(this::movedByABook));
         if (bids.size() > 1) {
             mistake(name, name.ambiguity(bids.size()));
         } else if (moved.isPresent()) {
-            mistake(
-                    name,
-                    "this bid has left its line, and one like it is on line %s of %s: if you mean that one, give its line"
-                            .formatted(moved.get().id.line(), moved.get().id.lot()));
+            mistake(name, hasMovedTo(moved.get()));
         } else if (found.filter(bid -> !isDescribedBy(name, bid)).isPresent()) {
             mistake(
                     name,
@@ -138,16 +138,37 @@ final class Changing {
         }
     }
 
-    /** A bid on another line that has the ended one's reference, or that asks the same where a book ended it. */
-    private Optional<Word> movedFrom(BidName name, Word ended) {
-        String lot = ended.id.lot();
-        if (!name.reference().isEmpty()) {
-            return finder.live(BidName.of(lot, name.reference())).stream().findFirst();
-        }
-        boolean wasSwept = view.line(ended.id).above(ended).anyMatch(Word::isCommit);
+    private Optional<Word> withItsReference(BidName name) {
+        return name.line().isEmpty() || name.reference().isEmpty()
+                ? Optional.empty()
+                : finder.live(BidName.of(name.lot(), name.reference())).stream().findFirst();
+    }
+
+    /** If a book has ended the bid, one on another line that asks the same. */
+    private Optional<Word> movedByABook(Word ended) {
+        LineView line = view.line(ended.id);
+        boolean isGone =
+                line.liveBid().filter(bid -> bid.amount.equals(ended.amount)).isEmpty();
         return ended.amount
-                .filter(_ -> wasSwept)
-                .map(ask -> liveByAsk.computeIfAbsent(lot, this::liveOn).get(ask));
+                .filter(_ -> isGone && line.above(ended).anyMatch(word -> word.isCommit() || word.isInABook()))
+                .map(ask ->
+                        liveByAsk.computeIfAbsent(ended.id.lot(), this::liveOn).get(ask));
+    }
+
+    /** The same of the bid that a saved row showed, if no reference vouches for the one that is on its line now. */
+    private Optional<Word> movedSinceListed(BidName row, Word present) {
+        return row.line().isEmpty() || row.which().isEmpty() || !row.reference().isEmpty()
+                ? Optional.empty()
+                : view.line(present.id)
+                        .givenBids()
+                        .filter(bid -> bid.slot.toString().startsWith(row.which()))
+                        .findFirst()
+                        .flatMap(this::movedByABook);
+    }
+
+    private static String hasMovedTo(Word bid) {
+        return "this bid has left its line, and one like it is on line %s of %s: if you mean that one, give its line"
+                .formatted(bid.id.line(), bid.id.lot());
     }
 
     private Map<Ask, Word> liveOn(String lot) {

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ final class Rows {
     /** @param index its place in the request */
     record Row(int index, Wish wish, Naming naming, LineId id, long mark) {}
 
+    private static final String SHARED = "another bid on this lot has the same reference";
+
     private Rows() {}
 
     /** By lot, in the request's order. A row that has a mistake is left out. */
@@ -36,8 +39,7 @@ final class Rows {
             if (misfit.isPresent()) {
                 planner.mistake(wish.row(), misfit.get());
             } else if (!wish.reference().isEmpty() && !references.add(Map.entry(wish.lot(), wish.reference()))) {
-                planner.mistake(
-                        wish.row(), wish.mistake("reference", "another bid on this lot has the same reference"));
+                planner.mistake(wish.row(), wish.mistake("reference", SHARED));
             } else {
                 planner.limits.noteDeposit(wish.lot(), wish.ask(), wish.deposit());
                 sound.add(index);
@@ -48,11 +50,15 @@ final class Rows {
                         setting, index, wishes.get(index), numbered.get(index).line()))
                 .toList();
 
+        Set<Map.Entry<String, Long>> marks = new HashSet<>();
         Map<LineId, Row> taken = new HashMap<>();
         Map<String, List<Row>> byLot = new LinkedHashMap<>();
         for (Row row : rows) {
             Row other = taken.putIfAbsent(row.id(), row);
-            if (other == null) {
+            if (row.mark() != Entries.NO_MARK && !marks.add(Map.entry(row.id().lot(), row.mark()))) {
+                planner.mistake(
+                        row.wish().row(), row.wish().mistake("reference", SHARED + ", which a saved row keeps"));
+            } else if (other == null) {
                 byLot.computeIfAbsent(row.id().lot(), _ -> new ArrayList<>()).add(row);
             } else {
                 planner.mistake(row.wish().row(), row.wish().mistake("line", sharing(row, other)));
