@@ -110,44 +110,6 @@ class UnconfirmedTest {
     }
 
     @Test
-    void aWithdrawalByLineEndsTheCopiesOfItsBidThatAreOnTheirWay() {
-        check("""
-                main held> place north 30 #2
-                other held> place north 30 #2
-                main> place north 30 #2
-                main> withdraw north #2
-                exits 0
-                arrive
-                stands nothing
-                """);
-    }
-
-    @Test
-    void norDoesAProgramsLatePriceUndoOne() {
-        check("""
-                main> place north 30
-                other sealer held> withdraw north
-                other sealer held> place north 90 #1
-                main> withdraw north #1
-                exits 0
-                arrive
-                stands nothing
-                """);
-    }
-
-    @Test
-    void norDoesADelayedBook() {
-        check("""
-                main> set DE 30x70, DE 20x50
-                other java> list
-                other java stalled> set DE 30x70, DE 20x50
-                main> withdraw DE #1
-                exits 0
-                stands DE 20x50
-                """);
-    }
-
-    @Test
     void aFurtherBidOutlivesTheWithdrawalOfAnotherLine() {
         check("""
                 main> place north 30
@@ -248,6 +210,40 @@ class UnconfirmedTest {
                 other> place north 20
                 main> withdraw north
                 other held> withdraw north
+                other> list
+                exits 3
+                """);
+    }
+
+    @Test
+    void aWithdrawalByReferenceEndsAWaitingBidWhoseFirstWithdrawalNeverArrived() {
+        check("""
+                main> place DE 50x90 base #2
+                main held> withdraw DE
+                postpone
+                main java> withdraw DE base
+                exits 0
+                other> again
+                stands nothing
+                """);
+    }
+
+    @Test
+    void suchABidStillStopsAnotherBesideIt() {
+        check("""
+                main> place DE 32x72 base
+                main held> withdraw DE
+                postpone
+                main> place DE 51x91
+                exits 2
+                """);
+    }
+
+    @Test
+    void aListTellsOfABookWhoseOnlyLotWasWithdrawn() {
+        check("""
+                other held_commit> set north 20
+                drop_north
                 other> list
                 exits 3
                 """);
