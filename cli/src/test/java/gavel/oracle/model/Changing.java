@@ -77,6 +77,10 @@ record Changing(Reading reading, Row row, boolean beneath) {
     /** It "stops unless the row names one bid and is true of it, or was when it was withdrawn". */
     private Stream<Course> withdrawDescribed() {
         Map<Place, Bid> found = find(View::standingOrWaiting);
+        if (beneath) {
+            // The old amount "may still win" while its change is pending, so it is true of the bid too.
+            found.putAll(fitting(reading.firm().standingOrWaiting()));
+        }
         Map<Place, Bid> named = found.isEmpty() ? fitting(reading.hoped().withdrawn()) : found;
         Stream<Course> ends = named.keySet().stream()
                 .filter(line -> found.size() <= 1 && named.get(line).ask().equals(row.ask()))
