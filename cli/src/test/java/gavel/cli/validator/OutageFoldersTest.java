@@ -1,7 +1,9 @@
 package gavel.cli.validator;
 
 import static gavel.cli.validator.MidAuctionUpgradeTest.CONFIGS;
+import static gavel.cli.validator.MidAuctionUpgradeTest.LOTS;
 import static gavel.cli.validator.MidAuctionUpgradeTest.as;
+import static gavel.cli.validator.ReleasesTest.EXCHANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.client.Client;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The outboxes in {@code src/test/outage} are those of 5.0.0's open auction, after that release's command was given these with no
@@ -32,9 +36,11 @@ import org.junit.jupiter.api.io.TempDir;
  *       bid place later 400 --allow unread
  * bert: bid withdraw later
  *       bid replace tied 60
+ * cora: bid withdraw --file, with the lot and reference "later"
+ * dirk: bid place tied 120 --further --allow unread
  * </pre>
  *
- * It held back the further bid, and tried to send the rest.
+ * It held back anna's further bid, and tried to send the rest.
  */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OutageFoldersTest {
@@ -50,7 +56,7 @@ class OutageFoldersTest {
     void upgrade() throws Exception {
         Folders.copy(ReleasesTest.RELEASES.resolve("5.0.0").resolve(MidAuctionUpgradeTest.FOLDER), folder);
         MidAuctionUpgradeTest.move(folder);
-        for (String trader : List.of("anna", "bert")) {
+        for (String trader : List.of("anna", "bert", "cora", "dirk")) {
             Files.copy(
                     Path.of("src/test/outage", trader + ".outbox"),
                     folder.resolve(Path.of(trader, "auctions", OPEN, "outbox")),
@@ -120,6 +126,30 @@ class OutageFoldersTest {
 
         admin.ok("bid replace tied 60 --auction open" + as("bert"));
         assertThat(admin.ok("bid list --auction open" + as("bert"))).containsPattern("tied +60.00 .* acknowledged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"withdraw later --reference later", "withdraw later", "set @book.csv"})
+    void aWithdrawalByReferenceIsInDoubtOnlyUntilItIsGivenAgain(String again) throws IOException {
+        Files.writeString(folder.resolve("book.csv"), "lot,amount\ntied,200\n");
+        assertThat(list("cora").exit()).isEqualTo(3);
+
+        admin.ok("bid " + again + " --auction open" + as("cora"));
+
+        assertThat(admin.ok("bid list --auction open" + as("cora"))).containsPattern("later +305.00 .* withdrawn");
+    }
+
+    @Test
+    void aFurtherBidThatIsPlacedAgainAfterAPostponementIsNotCalledUnsent() throws IOException {
+        resend("dirk");
+        Files.writeString(folder.resolve("lots.csv"), "lot,reserve\n" + String.join(",0\n", LOTS) + ",0\n");
+        admin.ok("exchange postpone @lots.csv --name open --reason Upgrade --close +1h --earlier" + EXCHANGE);
+
+        admin.ok("bid again --auction open" + as("dirk"));
+
+        assertThat(admin.ok("bid list --auction open" + as("dirk")))
+                .containsPattern("tied +120.00 .* acknowledged")
+                .doesNotContain("not sent", "excluded");
     }
 
     private Administrator.Ran list(String machine) {

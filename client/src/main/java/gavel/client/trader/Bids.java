@@ -336,10 +336,21 @@ public final class Bids {
         return unfinished(view).stream()
                 .filter(word -> word.isWithdrawal()
                         && !shown.contains(word.slot)
+                        && !(word.isByMark() && wasGivenAgain(view, word))
                         && !view.auction().hasEnded())
                 .findFirst()
                 .map(word ->
                         "your withdrawal on %s is unconfirmed, so it may not end a bid that is on its way: give it again if you still mean it"
                                 .formatted(word.id.lot()));
+    }
+
+    /** Only earlier releases withdrew by mark, so the repeat of that is a book, or a withdrawal of the lot or of the bid's line. */
+    private static boolean wasGivenAgain(View view, Word byMark) {
+        String lot = byMark.id.lot();
+        Stream<Word> ofItsBid = view.on(lot).stream()
+                .flatMap(line -> line.all().stream())
+                .filter(word -> word.isWithdrawal() && (word.id.equals(byMark.id) || word.mark == byMark.mark));
+        return Stream.concat(view.sweeps(lot).stream(), ofItsBid)
+                .anyMatch(word -> word.isProven() && view.order().compare(word, byMark) > 0);
     }
 }

@@ -147,7 +147,8 @@ final class Carrying {
                 word.amount.filter(_ -> isBid),
                 deposit,
                 reference,
-                word.origin(),
+                // What an earlier release noted of an outage is about that entry, and not its copy.
+                new Origin(word.origin().given()),
                 Scope.LINE,
                 Optional.of(word).filter(_ -> isBid)));
     }
