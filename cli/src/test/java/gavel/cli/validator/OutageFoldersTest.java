@@ -140,6 +140,17 @@ class OutageFoldersTest {
     }
 
     @Test
+    void aFurtherBidThatIsGivenAgainOnItsLineStandsOnce() {
+        String line = "25d49baf2c778146e0351ef78f10d2ab";
+        assertThat(list("dirk").text()).containsPattern("tied +120.00 .* unconfirmed .*" + line);
+
+        admin.ok("bid place tied 120 --line " + line + " --auction open" + as("dirk"));
+        resend("dirk");
+
+        assertThat(admin.ok("bid list --auction open" + as("dirk"))).containsOnlyOnce("120.00");
+    }
+
+    @Test
     void aFurtherBidThatIsPlacedAgainAfterAPostponementIsNotCalledUnsent() throws IOException {
         resend("dirk");
         Files.writeString(folder.resolve("lots.csv"), "lot,reserve\n" + String.join(",0\n", LOTS) + ",0\n");
