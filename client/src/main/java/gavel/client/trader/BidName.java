@@ -136,7 +136,7 @@ public record BidName(
         return text.isEmpty() ? "" : Line.parse(text).toString();
     }
 
-    private static String slotStart(String text) {
+    static String slotStart(String text) {
         String digits = text.toLowerCase(Locale.ROOT);
         if (!SLOT_START.matcher(digits).matches()) {
             throw new IllegalArgumentException(Texts.quote(text) + " is not the first 6 or more digits of a slot");

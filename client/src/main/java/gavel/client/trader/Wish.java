@@ -132,7 +132,7 @@ public record Wish(
                 row.text("line", BidName::line).orElse(""),
                 Optional.of(row.number()),
                 StatedDelivery.in(row),
-                row.note("slot", text -> text).orElse(""));
+                row.text("slot", BidName::slotStart).orElse(""));
     }
 
     private static String checked(String reference) {
