@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A file of lots that was made for another day. */
 class StaleLotsTest {
-    private static final LocalDate DAY = LocalDate.now(ZoneOffset.UTC).plusDays(3);
+    private final LocalDate day = LocalDate.now(ZoneOffset.UTC).plusDays(3);
 
     private Venue venue;
     private Path monday;
@@ -25,7 +25,7 @@ class StaleLotsTest {
     @BeforeEach
     void start(@TempDir Path folder) throws Exception {
         venue = new Venue(folder);
-        monday = lots("A", DAY + "T01:00+01:00", 60, "DE>FR");
+        monday = lots("A", day + "T01:00+01:00", 60, "DE>FR");
     }
 
     @AfterEach
@@ -38,7 +38,7 @@ class StaleLotsTest {
         assertThat(list(monday, "monday").exit()).isZero();
         venue.advanceTo(venue.weather.now().plus(Duration.ofHours(1)));
         venue.ok("auction", "results", "--wait");
-        Path same = lots("B", DAY + "T00:00Z", 60, "DE>FR");
+        Path same = lots("B", day + "T00:00Z", 60, "DE>FR");
 
         for (String name : List.of("tuesday", "monday")) {
             var refused = list(same, name);
@@ -53,11 +53,11 @@ class StaleLotsTest {
     @Test
     void otherDeliveriesAndThoseOfACancelledAuctionNeedNoConsent() {
         assertThat(list(monday, "monday").exit()).isZero();
-        assertThat(list(lots("A", DAY + "T02:00+01:00", 60, "DE>FR"), "later").exit())
+        assertThat(list(lots("A", day + "T02:00+01:00", 60, "DE>FR"), "later").exit())
                 .isZero();
-        assertThat(list(lots("A", DAY + "T01:00+01:00", 60, "FR>DE"), "back").exit())
+        assertThat(list(lots("A", day + "T01:00+01:00", 60, "FR>DE"), "back").exit())
                 .isZero();
-        assertThat(list(lots("A", DAY + "T01:00+01:00", 1440, "DE>FR"), "day").exit())
+        assertThat(list(lots("A", day + "T01:00+01:00", 1440, "DE>FR"), "day").exit())
                 .isZero();
         assertThat(list(monday, "again").exit()).isEqualTo(2);
 
@@ -82,7 +82,7 @@ class StaleLotsTest {
                         "--name",
                         "monday",
                         "--close",
-                        DAY + "T12:00Z",
+                        day + "T12:00Z",
                         "--reason",
                         "Fog"));
 
