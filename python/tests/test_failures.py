@@ -88,7 +88,6 @@ def auction(server):
         ({"amount": "1.000"}, "amount: '1.000' is not a number"),
         ({"amount": -1}, "amount: -1 is negative"),
         ({"amount": None}, "amount: it is empty"),
-        ({"deposit": float("nan")}, "deposit: nan is not a number"),
         ({"quantity": 1.5}, "quantity: 1.5 is not a whole number"),
         ({"lot": float("nan")}, "lot: it is empty"),
         ({"price": 2}, "price: there is no such column"),
@@ -98,6 +97,13 @@ def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, 
     with pytest.raises(BadInput, match="row 1, column " + cause):
         auction.set_book([ROW, ROW | cells])
     assert server.paths == ["/api/overview"]
+
+
+def test_a_gap_for_a_deposit_is_a_mistake_once_the_listing_shows_that_bids_have_one(server, auction):
+    server.answer = 200, {"lots": [{"name": "first"}]}
+    with pytest.raises(BadInput, match="row 1, column deposit: nan is not a number"):
+        auction.set_book([ROW, ROW | {"deposit": float("nan")}])
+    assert server.paths == ["/api/overview", "/api/auctions/00/listing"]
 
 
 @pytest.mark.parametrize(
