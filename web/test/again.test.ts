@@ -228,6 +228,6 @@ test("a desk says that its account is suspended, and no longer that its bids are
   await market.gavel("exchange", "suspend", "barred");
   await desk.reload();
   await desk.getByRole("alert").filter({ hasText: "suspended" }).first().waitFor();
-  await row(desk, "north", "1,400.00", "in doubt").waitFor();
+  await row(desk, "north", "1,400.00", "Not counted").waitFor();
   assert.equal(await button(desk, /Preview|Change/).count(), 0);
 });
