@@ -42,3 +42,23 @@ The checks on new bids then stop a file whose row had been replaced or withdrawn
 
 A suspension or revocation that is overdue for one close also waits for that close's first cut before it acts on later auctions, and so does its repeat.
 With a log that has its quorum and no shard that can cut, it can miss a later close in that way.
+
+## The changes after 76663a0c
+
+Another model, which also wrote none of it, read the difference from 76663a0c to 753a4d8d. It built and ran nothing, so each find below comes from the code alone.
+
+It read the changes to the written histories, the oracle's tests and model, `client.trader`, the desk, TypeScript and Python. From f29b217f it also read the tests of upgrades and adoption,
+the simulator's upgrade, scenes and planted bugs, and the transcripts of `RemovedFeaturesTest`, `FormerBugsTest` and `WrongBidTest`. It did not read `ApiTest` or `LayersTest`.
+
+The changed endings follow from the manual, and no fault test had its seed or limits eased. The simulator's upgrade now stops all processes at once, as the manual does.
+`PrefixTest` puts back tables that a compaction may have deleted, and keeps its assertions. The cause of its one failure was inferred, and not reproduced.
+The new checks for a moved bid compare amounts, but they stop a whole command, which [the promises](../docs/promises.md) allow. Nothing else that is sent was found to depend on a price.
+
+| find | how it shows |
+| --- | --- |
+| The desk's page takes a waiting row that has only its lot for every bid on that lot. | A file gives `base` 70 MW, and the step with an empty reference 200 MW. While it waits, *Change* beside `base` offers 200 MW, and the replacement overrides the file. `fits` in `ahead.ts` ignores the row's `unreferenced`. |
+| A saved row that keeps its reference by its slot escapes the check that the reference stands on no other line. | A book moves `b` from line 2 to line 1. A machine that lacks the text edits the saved row of line 2, and gives it to `bid send`. Both stand, with exit code 0, and on a divisible lot with no note. `Placing.withItsReference` returns at an empty text. |
+| Python refuses `allow=["unread"]`. | A book needs that while the folder cannot read its exposure in another auction, and Python's own error then asks for it. |
+| The three histories by line that the first reading put in `UnconfirmedTest` were overwritten by 83ac9a13. | Only their refused forms by slot were left. |
+| The oracle's model accepts exit code 1 from any list once a bid has been refused. | `Hearing.hasRefusedBid` never lets a refused bid be past, so a false 1 after that goes unseen. |
+| The model lacks the manual's exception for a near deposit that another row shares. | A search with `crowded` can raise a false alarm. |
