@@ -13,9 +13,9 @@ class FormTest {
     private static final String NAME = "list.csv";
     private static final byte[] LIST =
             """
-        lot,amount,quantity,deposit,reference,line,state,slot
-        north,100.00,,500.00,,1,acknowledged,%s
-        DE,20.00,50,4000.00,peak,2,acknowledged,%s
+        lot,amount,quantity,deposit,reference,line,slot
+        north,100.00,,500.00,,1,%s
+        DE,20.00,50,4000.00,peak,2,%s
         """.formatted("ab".repeat(32), "cd".repeat(32)).getBytes(UTF_8);
 
     @Test
