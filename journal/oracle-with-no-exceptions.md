@@ -54,8 +54,20 @@ Each round searched the newest client. A failure was shrunk, and then decided by
 | 3 | 3,000 | 73 | A slow command after a restart stopped for its own folder's change. **A late book's row stood beside its reference's correction, and the dearer won.** | another machine's uncommitted book, and a bid that turns up beside a new one |
 | 4 | 4,850 | 45 | **`bid again` dropped its folder's unconfirmed withdrawal if another machine had copied the bid,** and **placed bids that an unconfirmed book had left out.** A void bid never became past once its key had changed its line. | an older copy is nothing given, and an unchanged bid is no slip |
 | 5 | 2,500 | 20 | An empty pending book was taken to be on the first lot. A row of a pending book was never stale. | `bid again` stops after a book that was cut off |
+| 6 | 8,100 | 14 | **A confirmed withdrawal by reference missed a waiting bid whose first withdrawal had not arrived.** Such a bid did not stop another beside it. | a void step whose reference a folder lacks |
+| 7 | 8,150 | 13 | Another machine's uncommitted book settled the folder's own. All 13 were among 1,750 crowded histories with only late entries, books and postponements. | |
+| 8 | 10,000 | 4 | The three below. | |
 
 The bold ones would have made a trader pay what it did not mean. `secrecy` failed in no round.
+
+Round 8 had 2,500 histories each of `all`, `all,crowded`, `all,damaged_keys` and `all,only_books`, from the seed 1,000,000. It was to be 20,000, and was stopped for lack of processor time.
+Its three differences were not mended. None makes a trader pay what it did not ask for.
+
+| history | the client | the manual |
+| --- | --- | --- |
+| `place north 30; place north 30 #2, north 50 #1; drop_north; postpone; place north 30 #1` | It is placed. | It is stale on its own line. |
+| `place DE 52x92; stalled_entries withdraw DE; revoke; withdraw DE; revoke; close; list` | It exits with 1. | The void bid is past. |
+| `set DE 50x90 peak #3; other java brief_outage withdraw DE peak; withdraw DE peak` | The one that waited exits with 0, and the bid is withdrawn. | It stops with 2. |
 
 ## Where the model was wrong
 
@@ -66,6 +78,8 @@ The counts include these false alarms. Each was changed to what the manual says.
 - It took an instruction that had arrived for a confirmed one, though its program was still waiting for the receipt.
 - It forgot a pending bid beneath a pending withdrawal, which may yet win.
 - It took a stalled book's rows to have arrived before its command had ended.
+- It forgot refused bids, which make a list fail, and took a pending copy for live beside an equal one that had arrived.
+- It did not let a withdrawal describe a bid whose new price was pending.
 - It wanted a command that an order had overtaken to show the bids as they were after that order.
 
 ## The written histories

@@ -67,6 +67,9 @@ record Changing(Reading reading, Row row, boolean beneath) {
             return found.keySet().stream().map(reading::ends);
         }
         Map<Place, Bid> withdrawn = fitting(reading.hoped().withdrawn());
+        if (hasMoved(withdrawn)) {
+            return Stream.of(Stop.MISFIT);
+        }
         Stream<Course> repeats = withdrawn.keySet().stream().map(reading::ends);
         if (reading.given().command().namesLotOf(row) && Place.isNamed(row) && row.line() == 0) {
             return Stream.concat(repeats, Stream.of(withdraw(Place.named(row))));
@@ -82,6 +85,9 @@ record Changing(Reading reading, Row row, boolean beneath) {
             found.putAll(fitting(reading.firm().standingOrWaiting()));
         }
         Map<Place, Bid> named = found.isEmpty() ? fitting(reading.hoped().withdrawn()) : found;
+        if (found.isEmpty() && hasMoved(named)) {
+            return Stream.of(Stop.MISFIT);
+        }
         Stream<Course> ends = named.keySet().stream()
                 .filter(line -> found.size() <= 1 && named.get(line).ask().equals(row.ask()))
                 .map(reading::ends);
@@ -97,6 +103,15 @@ record Changing(Reading reading, Row row, boolean beneath) {
                 .anyMatch(line -> reading.hoped().history(line).stream()
                         .filter(it -> it.bids().containsKey(line))
                         .allMatch(it -> reading.terms().voids(it, line.lot())));
+    }
+
+    /** It stops "if a book ended it and another line has its amount and quantity". */
+    private boolean hasMoved(Map<Place, Bid> withdrawn) {
+        return withdrawn.entrySet().stream()
+                .filter(old -> reading.hoped().last(old.getKey()).orElseThrow().isBook())
+                .anyMatch(old -> reading.hoped().standingOrWaiting().entrySet().stream()
+                        .anyMatch(bid -> bid.getKey().lot().equals(row.lot())
+                                && bid.getValue().ask().equals(old.getValue().ask())));
     }
 
     private Map<Place, Bid> find(Function<View, Map<Place, Bid>> kind) {

@@ -109,7 +109,12 @@ record Reading(Given given, World world, Terms terms, View firm, View hoped) {
 
     /** Whether "Deposits and slips" stops a bid. */
     boolean stops(Bid bid) {
-        return bid.exceedsItsDeposit() || bid.isGivenAway() || bid.ask().price() > terms.highestPrice();
+        // "Unless another row has that deposit well above its own amount."
+        boolean isCovered =
+                given.rows().stream().map(Bid::of).anyMatch(it -> it.deposit() == bid.deposit() && !it.isGivenAway());
+        return bid.exceedsItsDeposit()
+                || (bid.isGivenAway() && !isCovered)
+                || bid.ask().price() > terms.highestPrice();
     }
 
     /** The same, unless the bid stands unchanged on its line. */
