@@ -248,4 +248,42 @@ class UnconfirmedTest {
                 exits 3
                 """);
     }
+
+    @Test
+    void aWithdrawalByLineEndsTheCopiesOfItsBidThatAreOnTheirWay() {
+        check("""
+                main held> place north 30 #2
+                other held> place north 30 #2
+                main> place north 30 #2
+                main> withdraw north #2
+                exits 0
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    void norDoesAProgramsLatePriceUndoOne() {
+        check("""
+                main> place north 30
+                other sealer held> withdraw north
+                other sealer held> place north 90 #1
+                main> withdraw north #1
+                exits 0
+                arrive
+                stands nothing
+                """);
+    }
+
+    @Test
+    void norDoesADelayedBook() {
+        check("""
+                main> set DE 30x70, DE 20x50
+                other java> list
+                other java stalled> set DE 30x70, DE 20x50
+                main> withdraw DE #1
+                exits 0
+                stands DE 20x50
+                """);
+    }
 }
