@@ -99,6 +99,13 @@ def test_a_bad_cell_gets_its_row_and_cause_and_nothing_is_sent(server, auction, 
     assert server.paths == ["/api/overview"]
 
 
+@pytest.mark.parametrize("kind", ["range", "deposit", "further", "unread"])
+def test_every_kind_of_slip_can_be_allowed(server, auction, kind):
+    server.answer = 200, CONFIRMED
+    auction.set_book([ROW], allow=[kind])
+    assert json.loads(server.body)["allow"] == [kind]
+
+
 def test_a_gap_for_a_deposit_is_a_mistake_once_the_listing_shows_that_bids_have_one(server, auction):
     server.answer = 200, {"lots": [{"name": "first"}]}
     with pytest.raises(BadInput, match="row 1, column deposit: nan is not a number"):

@@ -7,7 +7,7 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from functools import cached_property
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 from .connection import Connection
 from .errors import BadInput, Cancelled, Declined, NeedsAttention, Unavailable, Unconfirmed
@@ -16,6 +16,8 @@ from .rows import Rows, encode
 
 _RETRY_S = 0.5
 _HASHED_LINE_DIGITS = 32
+
+Slip = Literal["range", "deposit", "further", "unread"]
 
 
 class Desk:
@@ -77,7 +79,7 @@ class Auction:
             for position, lot in enumerate(self._listing["lots"])
         ]
 
-    def set_book(self, rows: Rows, *, allow: Collection[Literal["range", "deposit"]] = ()) -> Booked:
+    def set_book(self, rows: Rows, *, allow: Collection[Slip] = ()) -> Booked:
         """Makes the account's bids equal to the rows, all or nothing. Bids that are not among them are withdrawn.
 
         It returns only once the book has a verified receipt, and a quorum has shown nothing that overrides it.
@@ -88,8 +90,8 @@ class Auction:
             raise BadInput(
                 f"this could repeat a book for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
             )
-        if not set(allow) <= {"range", "deposit"}:
-            raise BadInput(f"nothing was sent: allow is a list that may have 'range' and 'deposit', not {allow!r}")
+        if not set(allow) <= set(get_args(Slip)):
+            raise BadInput(f"nothing was sent: allow is a list that may have {get_args(Slip)}, not {allow!r}")
         encoded = encode(rows, lambda lot: self._deliveries.get(lot), self._takes_deposits)
         try:
             answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)}, given_ns)
