@@ -11,6 +11,7 @@ Likewise a waiting file cut a step from 70 to 10 MW by its reference. The dialog
 Anything else stops the later instruction. So a miss in the page's reading of the queue, as of a long file after a reload, now costs a stop and no bid.
 
 That reading is better too. A further bid passes over the lines that waiting rows may get by position, and the dialog finds a row by its reference or its lot.
+That at first took a row with only a lot for every step there, and offered one step the MW of another. A second reading found it, and a row now counts only if it can mean just one bid.
 
 The same tester then lowered a bid after a postponement, and queued the rest behind that. The change failed for its deposit, and the old price was placed again. So the desk now stops an `again` if an instruction in its `after` has not been confirmed by its end.
 

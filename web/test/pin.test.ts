@@ -50,3 +50,16 @@ test("a replacement follows only the waiting amounts that the dialog shows, and 
   assert.deepEqual(behind({ lot: "first", reference: "peak", ...cut }), [undefined, [], ["file"]]);
   assert.deepEqual(behind({ lot: "second", ...cut }, 9), [undefined, [], ["file"]]);
 });
+
+test("a waiting row with only a lot is shown for one step at most", () => {
+  const rows = [
+    { lot: "first", reference: "base", amount: "30.00", quantity: "70" },
+    { lot: "first", unreferenced: true, amount: "20.00", quantity: "200" },
+  ];
+  const shown = (...bids: OwnBid[]) =>
+    bids.map((bid) => pin(bid, 0, bids, [{ id: "file", kind: "replace", rows, size: 2 }]).own?.quantity);
+  const [base, unnamed] = [{ ...step("1", "30.00", 10), reference: "base" }, step("2", "20.00", 20)];
+  assert.deepEqual(shown(base, unnamed), ["70", "200"]);
+  // Another machine's reference has no text here.
+  assert.deepEqual(shown(base, unnamed, step("3", "9.00", 5)), ["70", undefined, undefined]);
+});

@@ -2,13 +2,15 @@
 import type { Form, OwnBid, Row } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 
-/** Whether the row of a change names this bid, by all that it gives. */
-export const fits = (bid: OwnBid) => (row: Row) =>
-  row.line
-    ? row.lot === bid.lot && row.line === bid.line
-    : row.reference
-      ? row.reference === bid.reference && [bid.lot, ""].includes(row.lot)
-      : row.lot === bid.lot;
+/** Those of one lot's bids that the row of a change may name. */
+export function namedBy({ lot, line, reference, unreferenced }: Row, onLot: OwnBid[]): OwnBid[] {
+  const bids = onLot.filter((bid) => bid.lot === lot || lot === "");
+  if (line || reference) {
+    return bids.filter((bid) => (line ? bid.line === line : bid.reference === reference));
+  }
+  const unnamed = bids.filter((bid) => unreferenced && !bid.reference);
+  return unnamed.length > 0 ? unnamed : bids;
+}
 
 /**
  * Whether a previewed form may override what an earlier instruction stores, though its preview did not show that. A row that gives a

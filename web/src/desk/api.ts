@@ -87,6 +87,8 @@ export interface Row {
   deposit?: string;
   reference?: string;
   line?: string;
+  /** Whether its file leaves the reference empty, so that it means a bid with none. */
+  unreferenced?: boolean;
 }
 
 /** One instruction. For `again` the rows are the bids to leave out. */

@@ -1,7 +1,7 @@
 /** The dialog that replaces or withdraws a bid. */
 import { useEffect, useRef } from "preact/hooks";
 import { Notice } from "../ui/parts.tsx";
-import { fits } from "./ahead.ts";
+import { namedBy } from "./ahead.ts";
 import { type Auction, type Form, type OwnBid, type Row, waits } from "./api.ts";
 import { inCurves } from "./curves.ts";
 import { fieldsOf } from "./entering.tsx";
@@ -33,7 +33,8 @@ export function Change({ auction, terms, bid, shownMs, bids, sent, onSend, onPic
   const meant = pending(bid) ?? bid;
   const { onLot, mayBeMoving, own, tie, after } = pin(bid, shownMs, bids, sent);
   const isBehindMany = sent.some((each) => !isAnswered(each) && (each.kind === "book" || each.rows.length < each.size));
-  const isLeaving = sent.some((each) => each.kind === "withdraw" && isWaiting(each) && each.rows.some(fits(bid)));
+  const ends = (row: Row) => namedBy(row, onLot).some(({ line }) => line === bid.line);
+  const isLeaving = sent.some((each) => each.kind === "withdraw" && isWaiting(each) && each.rows.some(ends));
   const give = (kind: Form["kind"], row: Row) => {
     if (tie) {
       // The row alone would read as a withdrawal of the whole lot.

@@ -1,6 +1,6 @@
 /** Ties an instruction that has no preview to the bid that the trader chose. */
-import { fits } from "./ahead.ts";
-import { type Form, type OwnBid, stands, waits } from "./api.ts";
+import { namedBy } from "./ahead.ts";
+import { type Form, type OwnBid, type Row, stands, waits } from "./api.ts";
 import type { Sent } from "./instructions.ts";
 import { ask, isNumbered } from "./words.ts";
 
@@ -23,7 +23,11 @@ export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) 
       (answer ? answer.atMs > shownMs && answer.outcome.conclusion !== "needs_attention" : !error),
   );
   // A replacement repeats the MW that the dialog shows, so it follows only those whose row is shown there.
-  const told = repriced.filter(({ rows }) => rows.some(fits(bid)));
+  const fits = (row: Row) => {
+    const named = namedBy(row, onLot);
+    return named.length === 1 && named[0] === now;
+  };
+  const told = repriced.filter(({ rows }) => rows.some(fits));
   const isOwn = told.some(({ answer }) => answer?.outcome.rows.some((row) => now && row.bid?.slot === now.slot));
   const change = now?.change?.failed ? undefined : now?.change;
   const isSame =
@@ -40,7 +44,7 @@ export function pin(bid: OwnBid, shownMs: number, bids: OwnBid[], sent: Sent[]) 
     onLot,
     mayBeMoving,
     /** The page's own latest row for it, which the bid does not show. */
-    own: told.flatMap(({ rows }) => rows).findLast(fits(bid)),
+    own: told.flatMap(({ rows }) => rows).findLast(fits),
     /** Those of the new amounts that an action may override. */
     after: (kind: Form["kind"]) => (kind === "withdraw" ? repriced : told).map(({ id }) => id),
     /** Absent if nothing may be sent. The table is some seconds old, so the desk checks too. */
