@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import gavel.cli.Gavel;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.client.Network;
@@ -32,6 +33,9 @@ import gavel.rehearsal.workload.Day;
 import gavel.rehearsal.workload.Fault;
 import gavel.rehearsal.workload.Workload;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,17 +168,13 @@ final class RecordedDay {
     }
 
     private AuctionInfo list() throws Exception {
-        List<Future<String>> keys = ACCOUNTS.stream()
-                .map(account -> threads.submit(() -> {
-                    Path folder = shell.scratch().resolve(account);
-                    String key = shell.ok("account", "create", account, "--dir", folder);
-                    Folders.copy(folder, Path.of(folder + "-copy"));
-                    return key;
-                }))
-                .toList();
-        StringBuilder enrolment = new StringBuilder();
-        for (Future<String> key : keys) {
-            enrolment.append(key.get());
+        // In this process, since the launcher would prepare its cache for each account.
+        StringWriter enrolment = new StringWriter();
+        for (String account : ACCOUNTS) {
+            Path folder = shell.scratch().resolve(account);
+            String[] words = {"account", "create", account, "--dir", folder.toString()};
+            Gavel.commandLine(words).setOut(new PrintWriter(enrolment)).setErr(new PrintWriter(Writer.nullWriter())).execute(words);
+            Folders.copy(folder, Path.of(folder + "-copy"));
         }
         shell.ok("exchange", "enrol", shell.file(enrolment.toString()));
         String credits = ACCOUNTS.stream().map(name -> name + "," + new Money(credit(name))).collect(joining("\n"));
