@@ -146,6 +146,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Market days from the manual](market-trial.md) | an outside check of prices, awards, charges and confidential results |
 | [Trying to make a trader pay](making-a-trader-pay.md) | an outside hour with the traders' tools, which found 13 faults |
 | [The trader's oracle](oracle.md) | generated histories on the real client in simulated time, and which known bugs they found |
+| [A record of real clients](record-check-of-6.md) | the checker that stays in the project, and its first runs on a busy machine |
 | **Designs that ticks and the client's policy replaced** | |
 | [Slow machines](slow-machines.md) | a shard that is behind slows its beat, and asks only spares that are quicker |
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |

@@ -1,6 +1,7 @@
 package gavel.record;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -77,7 +78,10 @@ final class Checker {
             boolean barred = day.suspendedUs().containsKey(row.account());
             require(bySlot.get(row.slot()).size() == 1, Promise.SAVED_ONCE, row);
             require(row.stampUs() < 0, Promise.NOTHING_LATE, row);
-            require(barred == row.status().equals("suspended") && !(barred && row.amount() > 0), Promise.SUSPENSION, row);
+            require(
+                    barred == row.status().equals("suspended") && !(barred && row.amount() > 0),
+                    Promise.SUSPENSION,
+                    row);
             Given given = bids.get(row.deposit());
             if (given == null) {
                 require(row.status().matches("applied|void|incomplete|suspended"), Promise.AS_SENT, row);
@@ -86,10 +90,15 @@ final class Checker {
             Word word = given.word;
             boolean opened = row.counted() && row.amount() == word.amount() && row.mw() == word.mw();
             boolean sealed = row.amount() == 0 && (barred || (given.call.verb() == Verb.SET && !row.counted()));
-            boolean placed = row.account().equals(given.call.account()) && row.lot().equals(word.lot());
+            boolean placed =
+                    row.account().equals(given.call.account()) && row.lot().equals(word.lot());
             require(placed && (opened || sealed), Promise.AS_SENT, row, given);
             require(given.call.beganUs() < 0, Promise.NOTHING_LATE, row, given);
-            require(word.told() != Told.DONE || given.call.endedUs() > latestStartUs, Promise.RANKS_FOLLOW_TIME, row, given);
+            require(
+                    word.told() != Told.DONE || given.call.endedUs() > latestStartUs,
+                    Promise.RANKS_FOLLOW_TIME,
+                    row,
+                    given);
             latestStartUs = Math.max(latestStartUs, given.call.beganUs());
         }
     }
@@ -103,7 +112,11 @@ final class Checker {
             boolean ofBook = given != null && given.call.verb() == Verb.SET;
             Predicate<Row> honours =
                     row -> row.deposit() == receipt.deposit() && (ofBook || row.stampUs() <= receipt.stampUs());
-            require(bySlot.getOrDefault(receipt.slot(), List.of()).stream().anyMatch(honours), Promise.SAVED_ONCE, receipt, call);
+            require(
+                    bySlot.getOrDefault(receipt.slot(), List.of()).stream().anyMatch(honours),
+                    Promise.SAVED_ONCE,
+                    receipt,
+                    call);
         }
         for (Word bid : bidsOf(call).toList()) {
             List<Row> rows = byDeposit.getOrDefault(bid.deposit(), List.of());
@@ -111,7 +124,10 @@ final class Checker {
             switch (bid.told()) {
                 case DONE -> {
                     require(barred ? !rows.isEmpty() : counted(bid), Promise.SAVED_ONCE, bid, call);
-                    require(!barred || call.beganUs() < day.suspendedUs().get(call.account()), Promise.SUSPENSION, call);
+                    require(
+                            !barred || call.beganUs() < day.suspendedUs().get(call.account()),
+                            Promise.SUSPENSION,
+                            call);
                 }
                 case OVERRIDDEN -> require(rows.stream().noneMatch(Row::stands), Promise.LATEST_STANDS, rows, call);
                 case REFUSED -> require(!counted(bid), Promise.REFUSED_NEVER_COUNTS, rows, call);
@@ -119,13 +135,23 @@ final class Checker {
                 case UNCONFIRMED, CRASHED -> {}
             }
         }
-        require(call.verb() != Verb.SET || bidsOf(call).map(this::counted).distinct().count() <= 1, Promise.BOOKS_ARE_WHOLE, call);
+        require(
+                call.verb() != Verb.SET
+                        || bidsOf(call).map(this::counted).distinct().count() <= 1,
+                Promise.BOOKS_ARE_WHOLE,
+                call);
     }
 
     private void checkAccount(Account account) {
         long due = charges.getOrDefault(account.name(), 0L);
-        require(account.charged() == due && account.funds() == account.credited() - due && account.held() == 0, Promise.MONEY, account, due);
-        List<Row> standing = ranked.stream().filter(row -> row.account().equals(account.name()) && row.stands()).toList();
+        require(
+                account.charged() == due && account.funds() == account.credited() - due && account.held() == 0,
+                Promise.MONEY,
+                account,
+                due);
+        List<Row> standing = ranked.stream()
+                .filter(row -> row.account().equals(account.name()) && row.stands())
+                .toList();
         long left = account.credited();
         for (Row row : standing) {
             require(row.competes() == (row.deposit() <= left), Promise.MONEY, row, left);
@@ -137,13 +163,18 @@ final class Checker {
     }
 
     private void checkLines(String account, Set<Long> published) {
-        List<Call> calls = day.calls().stream().filter(call -> call.account().equals(account)).toList();
+        List<Call> calls = day.calls().stream()
+                .filter(call -> call.account().equals(account))
+                .toList();
         List<List<Given>> lines = calls.stream()
                 .flatMap(Checker::bidsOf)
                 .map(bid -> Word.withdrawal(bid.lot(), bid.line()))
                 .distinct()
                 .map(line -> calls.stream()
-                        .flatMap(call -> call.words().stream().filter(word -> word.reaches(line)).limit(1).map(word -> new Given(call, word)))
+                        .flatMap(call -> call.words().stream()
+                                .filter(word -> word.reaches(line))
+                                .limit(1)
+                                .map(word -> new Given(call, word)))
                         .filter(this::mayHaveCounted)
                         .toList())
                 .toList();
@@ -152,23 +183,52 @@ final class Checker {
         }
         for (Call list : calls) {
             if (list.verb() == Verb.LIST && list.told() == Told.DONE) {
-                Set<Long> shown = list.receipts().stream().filter(Receipt::stands).map(Receipt::deposit).collect(toSet());
-                require(list.beganUs() < day.resultUs() || shown.equals(published), Promise.LISTS_ARE_TRUE, list, published);
+                Set<Long> shown = list.receipts().stream()
+                        .filter(Receipt::stands)
+                        .map(Receipt::deposit)
+                        .collect(toSet());
+                require(
+                        list.beganUs() < day.resultUs() || shown.equals(published),
+                        Promise.LISTS_ARE_TRUE,
+                        list,
+                        published);
                 for (List<Given> line : lines) {
-                    checkLine(line, shown, given -> given.word.told() == Told.DONE && given.call.endedUs() < list.beganUs(),
-                            given -> given.call.beganUs() < list.endedUs(), Promise.LISTS_ARE_TRUE, list);
+                    checkLine(
+                            line,
+                            shown,
+                            given -> given.word.told() == Told.DONE && given.call.endedUs() < list.beganUs(),
+                            given -> given.call.beganUs() < list.endedUs(),
+                            Promise.LISTS_ARE_TRUE,
+                            list);
                 }
             }
         }
     }
 
     /** What stands on a line must come from a possible instruction that had not ended when a certain one began. */
-    private void checkLine(List<Given> line, Set<Long> standing, Predicate<Given> certain, Predicate<Given> possible, Promise promise, Object witness) {
-        List<Given> stand = line.stream().filter(given -> standing.contains(given.word.deposit())).toList();
-        line.stream().filter(certain).max(comparing(given -> given.call.beganUs())).ifPresent(last -> {
-            Stream<Given> sources = stand.isEmpty() ? line.stream().filter(given -> given.word.deposit() == 0) : stand.stream();
-            require(sources.filter(possible).anyMatch(given -> given.call.endedUs() >= last.call.beganUs()), promise, witness, stand, last);
-        });
+    private void checkLine(
+            List<Given> line,
+            Set<Long> standing,
+            Predicate<Given> certain,
+            Predicate<Given> possible,
+            Promise promise,
+            Object witness) {
+        List<Given> stand = line.stream()
+                .filter(given -> standing.contains(given.word.deposit()))
+                .toList();
+        line.stream()
+                .filter(certain)
+                .max(comparingLong(given -> given.call.beganUs()))
+                .ifPresent(last -> {
+                    Stream<Given> sources =
+                            stand.isEmpty() ? line.stream().filter(given -> given.word.deposit() == 0) : stand.stream();
+                    require(
+                            sources.filter(possible).anyMatch(given -> given.call.endedUs() >= last.call.beganUs()),
+                            promise,
+                            witness,
+                            stand,
+                            last);
+                });
         require(stand.size() <= 1, promise, witness, stand);
     }
 
@@ -182,14 +242,15 @@ final class Checker {
     private boolean mayHaveCounted(Given given) {
         return given.word.deposit() > 0
                 || hasCounted(given)
-                || (bidsOf(given.call).findAny().isEmpty() && !Set.of(Told.REFUSED, Told.NOTHING_SENT).contains(given.word.told()));
+                || (bidsOf(given.call).findAny().isEmpty()
+                        && !Set.of(Told.REFUSED, Told.NOTHING_SENT).contains(given.word.told()));
     }
 
     /** A whole lot is cleared as 1 MW that goes at its winner's own amount. */
     private void checkLot(Lot lot) {
         List<Row> dearestFirst = ranked.stream()
                 .filter(row -> row.lot().equals(lot.name()) && row.competes())
-                .sorted(comparing(Row::amount).reversed())
+                .sorted(comparingLong(Row::amount).reversed())
                 .toList();
         Map<String, Long> won = new HashMap<>();
         int left = Math.max(1, lot.mw());
@@ -198,7 +259,11 @@ final class Checker {
         for (Row row : dearestFirst) {
             int asked = row.amount() < lot.reserve() ? 0 : Math.max(1, row.mw());
             int filled = Math.min(left, asked);
-            require(row.status().equals("won") == (filled > 0) && (lot.mw() == 0 || row.filled() == filled), Promise.WINNERS, row, filled);
+            require(
+                    row.status().equals("won") == (filled > 0) && (lot.mw() == 0 || row.filled() == filled),
+                    Promise.WINNERS,
+                    row,
+                    filled);
             left -= filled;
             scarce |= filled < asked;
             lowestFilled = filled > 0 ? row.amount() : lowestFilled;
@@ -206,7 +271,8 @@ final class Checker {
         }
         long price = scarce || lowestFilled == 0 ? lowestFilled : lot.reserve();
         day.results().forEach(result -> require(result.get(lot.name()) == price, Promise.WINNERS, lot, price, result));
-        won.forEach((account, mw) -> charges.merge(account, lot.mw() == 0 ? price * mw : (price * mw * Recording.MINUTES + 30) / 60, Long::sum));
+        won.forEach((account, mw) -> charges.merge(
+                account, lot.mw() == 0 ? price * mw : (price * mw * Recording.MINUTES + 30) / 60, Long::sum));
     }
 
     private boolean counted(Word bid) {

@@ -2,6 +2,9 @@ package gavel.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import gavel.protocol.file.Json;
 import gavel.record.Checker.Promise;
 import gavel.record.Recording.Account;
@@ -12,9 +15,6 @@ import gavel.record.Recording.Row;
 import gavel.record.Recording.Told;
 import gavel.record.Recording.Verb;
 import gavel.record.Recording.Word;
-import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -28,10 +28,28 @@ class CheckerTest {
     private static final Recording SOUND = new Recording(
             List.of(new Lot("north", 10, 0), new Lot("DE", 10, 100)),
             List.of(
-                    call("ann", Verb.PLACE, -90, List.of(new Receipt("a", 101, -88, true)), new Word("north", 1, 40, 0, 101, Told.DONE)),
+                    call(
+                            "ann",
+                            Verb.PLACE,
+                            -90,
+                            List.of(new Receipt("a", 101, -88, true)),
+                            new Word("north", 1, 40, 0, 101, Told.DONE)),
                     call("ann", Verb.LIST, -80, List.of(new Receipt("a", 101, -88, true))),
-                    call("ann", Verb.SET, -70, List.of(), new Word("north", 2, 50, 0, 102, Told.UNCONFIRMED), new Word("DE", 1, 31, 70, 103, Told.UNCONFIRMED), SWEEP),
-                    call("bob", Verb.PLACE, -60, List.of(), new Word("north", 1, 50, 0, 104, Told.DONE), new Word("DE", 1, 21, 50, 105, Told.DONE)),
+                    call(
+                            "ann",
+                            Verb.SET,
+                            -70,
+                            List.of(),
+                            new Word("north", 2, 50, 0, 102, Told.UNCONFIRMED),
+                            new Word("DE", 1, 31, 70, 103, Told.UNCONFIRMED),
+                            SWEEP),
+                    call(
+                            "bob",
+                            Verb.PLACE,
+                            -60,
+                            List.of(),
+                            new Word("north", 1, 50, 0, 104, Told.DONE),
+                            new Word("DE", 1, 21, 50, 105, Told.DONE)),
                     call("bob", Verb.WITHDRAW, -50, List.of(), Word.withdrawal("north", 0)),
                     call("eve", Verb.PLACE, -40, List.of(), new Word("north", 1, 90, 0, 106, Told.DONE))),
             Map.of("eve", -30L),
@@ -45,7 +63,10 @@ class CheckerTest {
                     new Row("bob", "north", "d", 50, 0, 104, -58, "4", "lost", 0),
                     new Row("bob", "DE", "e", 21, 50, 105, -58, "5", "won", 30),
                     new Row("eve", "north", "f", 0, 0, 106, -38, "6", "suspended", 0)),
-            List.of(new Account("ann", 1000, 582, 0, 418), new Account("bob", 1000, 842, 0, 158), new Account("eve", 1000, 1000, 0, 0)),
+            List.of(
+                    new Account("ann", 1000, 582, 0, 418),
+                    new Account("bob", 1000, 842, 0, 158),
+                    new Account("eve", 1000, 1000, 0, 0)),
             0);
 
     @Test
@@ -91,7 +112,10 @@ class CheckerTest {
         JsonPointer pointer = JsonPointer.compile(field);
         ((ObjectNode) tree.at(pointer.head())).put(pointer.last().getMatchingProperty(), value);
 
-        assertThat(Checker.check(Json.decode(Recording.class, tree))).as(what).extracting(Checker.Breach::promise).contains(broken);
+        assertThat(Checker.check(Json.decode(Recording.class, tree)))
+                .as(what)
+                .extracting(Checker.Breach::promise)
+                .contains(broken);
     }
 
     private static Call call(String account, Verb verb, long beganUs, List<Receipt> receipts, Word... words) {

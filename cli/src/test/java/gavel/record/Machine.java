@@ -43,8 +43,14 @@ interface Machine {
     private static List<Wish> wishes(List<Word> words) {
         return words.stream()
                 .filter(word -> word.deposit() > 0)
-                .map(word -> new Wish(word.lot(), new Money(word.amount()), Optional.of(word.mw()).filter(mw -> mw > 0),
-                        Optional.of(new Money(word.deposit())), "bid " + word.deposit(), String.valueOf(word.line()), Optional.empty()))
+                .map(word -> new Wish(
+                        word.lot(),
+                        new Money(word.amount()),
+                        Optional.of(word.mw()).filter(mw -> mw > 0),
+                        Optional.of(new Money(word.deposit())),
+                        "bid " + word.deposit(),
+                        String.valueOf(word.line()),
+                        Optional.empty()))
                 .toList();
     }
 
@@ -56,16 +62,28 @@ interface Machine {
                 return switch (verb) {
                     case PLACE -> send(new Request.Place(wishes(words)));
                     case SET -> send(new Request.Book(wishes(words)));
-                    case REPLACE -> send(new Request.Replace(wishes(words).stream()
-                            .map(wish -> new Repricing(BidName.onLine(wish.lot(), wish.line()), wish.amount(), wish.quantity(), wish.deposit(), Map.of()))
-                            .toList()));
-                    case WITHDRAW -> send(new Request.Withdraw(words.stream()
-                            .map(word -> BidName.onLine(word.lot(), word.line() == 0 ? "" : String.valueOf(word.line())))
-                            .toList()));
+                    case REPLACE ->
+                        send(new Request.Replace(wishes(words).stream()
+                                .map(wish -> new Repricing(
+                                        BidName.onLine(wish.lot(), wish.line()),
+                                        wish.amount(),
+                                        wish.quantity(),
+                                        wish.deposit(),
+                                        Map.of()))
+                                .toList()));
+                    case WITHDRAW ->
+                        send(new Request.Withdraw(words.stream()
+                                .map(word ->
+                                        BidName.onLine(word.lot(), word.line() == 0 ? "" : String.valueOf(word.line())))
+                                .toList()));
                     case LIST -> {
                         Statement list = bids.statement(Progress.NONE);
                         Told told = list.conclusion() == Outcome.Conclusion.CONFIRMED ? Told.DONE : Told.UNCONFIRMED;
-                        yield new Answer(told, _ -> told, json(list.bids()), list.caveats().toString());
+                        yield new Answer(
+                                told,
+                                _ -> told,
+                                json(list.bids()),
+                                list.caveats().toString());
                     }
                     case RESEND -> {
                         bids.resend(Progress.NONE);
@@ -86,13 +104,17 @@ interface Machine {
             Told whole = outcome.conclusion() == Outcome.Conclusion.CONFIRMED ? Told.DONE : Told.UNCONFIRMED;
             Function<Word, Told> of = word -> {
                 List<Outcome.Verdict> verdicts = outcome.rows().stream()
-                        .filter(row -> word.reaches(Word.withdrawal(row.step().lot(), Integer.parseInt(row.step().line()))))
+                        .filter(row -> word.reaches(Word.withdrawal(
+                                row.step().lot(), Integer.parseInt(row.step().line()))))
                         .map(Outcome.Row::verdict)
                         .distinct()
                         .toList();
                 return verdicts.size() == 1 ? Told.valueOf(verdicts.getFirst().name()) : whole;
             };
-            List<String> why = outcome.rows().stream().flatMap(row -> row.why().stream()).distinct().toList();
+            List<String> why = outcome.rows().stream()
+                    .flatMap(row -> row.why().stream())
+                    .distinct()
+                    .toList();
             return new Answer(whole, of, json(outcome.bids()), why + " " + outcome.caveats());
         }
 
@@ -106,15 +128,21 @@ interface Machine {
         @Override
         public Answer give(Verb verb, List<Word> words) throws IOException, InterruptedException {
             List<Object> line = new ArrayList<>(List.of("bid"));
-            line.addAll(switch (verb) {
-                case PLACE -> List.of("send", file(words, true), "--further");
-                case SET -> List.of("set", file(words, true));
-                case REPLACE -> List.of("replace", "--file", file(words, false));
-                case WITHDRAW -> words.getFirst().line() == 0
-                        ? List.of("withdraw", words.getFirst().lot())
-                        : List.of("withdraw", words.getFirst().lot(), "--line", words.getFirst().line());
-                case LIST, RESEND -> List.of("list");
-            });
+            line.addAll(
+                    switch (verb) {
+                        case PLACE -> List.of("send", file(words, true), "--further");
+                        case SET -> List.of("set", file(words, true));
+                        case REPLACE -> List.of("replace", "--file", file(words, false));
+                        case WITHDRAW ->
+                            words.getFirst().line() == 0
+                                    ? List.of("withdraw", words.getFirst().lot())
+                                    : List.of(
+                                            "withdraw",
+                                            words.getFirst().lot(),
+                                            "--line",
+                                            words.getFirst().line());
+                        case LIST, RESEND -> List.of("list");
+                    });
             line.addAll(List.of("--json", "--account", folder, "--auction", RecordedDay.AUCTION));
             Shell.Ran ran = shell.run(line.toArray());
             String said = "exit " + ran.exit() + ": " + ran.err();
@@ -129,15 +157,26 @@ interface Machine {
             }
             List<JsonNode> bids = json.findParents("slot");
             Told whole = ran.exit() == 0 ? Told.DONE : Told.UNCONFIRMED;
-            Function<Word, Told> of = word -> bids.stream().anyMatch(bid -> cents(bid.path("deposit")) == word.deposit()
-                            && bid.path("state").asText().equals("refused")) ? Told.REFUSED : whole;
+            Function<Word, Told> of = word -> bids.stream()
+                            .anyMatch(bid -> cents(bid.path("deposit")) == word.deposit()
+                                    && bid.path("state").asText().equals("refused"))
+                    ? Told.REFUSED
+                    : whole;
             return new Answer(whole, of, bids, said);
         }
 
         private Path file(List<Word> words, boolean referenced) throws IOException {
-            List<String> rows = new ArrayList<>(List.of("lot,line,amount,quantity,deposit," + (referenced ? "reference" : "note")));
-            wishes(words).forEach(wish -> rows.add("%s,%s,%s,%s,%s,%s".formatted(wish.lot(), wish.line(), wish.amount(),
-                    wish.quantity().map(String::valueOf).orElse(""), wish.deposit().orElseThrow(), wish.reference())));
+            List<String> rows =
+                    new ArrayList<>(List.of("lot,line,amount,quantity,deposit," + (referenced ? "reference" : "note")));
+            wishes(words)
+                    .forEach(wish -> rows.add("%s,%s,%s,%s,%s,%s"
+                            .formatted(
+                                    wish.lot(),
+                                    wish.line(),
+                                    wish.amount(),
+                                    wish.quantity().map(String::valueOf).orElse(""),
+                                    wish.deposit().orElseThrow(),
+                                    wish.reference())));
             return Files.write(Path.of(folder + ".csv"), rows);
         }
     }

@@ -59,8 +59,10 @@ final class RecordedDay {
     static final String AUCTION = "day";
 
     private static final int VALIDATORS = 7;
+    private static final int FEWEST_BIDS = 1_000;
     private static final Day DAY = new Day(Day.VERSION, VALIDATORS, 5, Schedule.OPENS_MS, 60_000, null, null);
-    private static final List<String> ACCOUNTS = IntStream.range(0, 36).mapToObj(i -> "trader-" + i).toList();
+    private static final List<String> ACCOUNTS =
+            IntStream.range(0, 36).mapToObj(i -> "trader-" + i).toList();
     private static final String SUSPENDED = ACCOUNTS.get(2);
     private static final List<Lot> LOTS = IntStream.range(0, 16)
             .mapToObj(i -> new Lot("lot-" + i, 1_000 + 26L * i, i % 2 * 150))
@@ -69,7 +71,8 @@ final class RecordedDay {
     private final Shell shell;
     private final Supervisor supervisor;
     private final Reader reader;
-    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
     private RecordedDay(Shell shell, Supervisor supervisor, Reader reader) {
         this.shell = shell;
@@ -81,29 +84,54 @@ final class RecordedDay {
     static void main(String[] args) throws Exception {
         Path file = args[0].matches("\\d+") ? record(Long.parseLong(args[0])) : Path.of(args[0]);
         Recording day = Json.decode(Recording.class, Files.readString(file));
-        System.out.printf("%s: %d calls, %d receipts, the result %d ms after a quorum had the close.%n", file, day.calls().size(),
-                day.calls().stream().flatMap(call -> call.receipts().stream().map(Recording.Receipt::slot)).distinct().count(),
+        System.out.printf(
+                "%s: %d calls, %d receipts, the result %d ms after a quorum had the close.%n",
+                file,
+                day.calls().size(),
+                day.calls().stream()
+                        .flatMap(call -> call.receipts().stream().map(Recording.Receipt::slot))
+                        .distinct()
+                        .count(),
                 (day.resultUs() - day.quorumUs()) / 1000);
-        System.out.println("Told: " + tally(day.calls().stream().flatMap(call -> call.words().stream().map(Recording.Word::told))));
+        System.out.println("Told: "
+                + tally(day.calls().stream()
+                        .flatMap(call -> call.words().stream().map(Recording.Word::told))));
         System.out.println("Rows: " + tally(day.rows().stream().map(Row::status)));
         List<Checker.Breach> breaches = Checker.check(day);
-        breaches.stream().collect(groupingBy(Checker.Breach::promise)).values().forEach(kind -> kind.stream().limit(3).forEach(System.out::println));
-        System.out.println(breaches.isEmpty() ? "Every promise held." : "Broken: " + tally(breaches.stream().map(Checker.Breach::promise)));
-        System.exit(breaches.isEmpty() ? 0 : 1);
+        breaches.stream()
+                .collect(groupingBy(Checker.Breach::promise))
+                .values()
+                .forEach(kind -> kind.stream().limit(3).forEach(System.out::println));
+        if (!breaches.isEmpty()) {
+            System.out.println("Broken: " + tally(breaches.stream().map(Checker.Breach::promise)));
+            System.exit(1);
+        }
+        boolean enough = day.rows().stream().filter(Row::counted).count() >= FEWEST_BIDS;
+        System.out.println(
+                enough
+                        ? "Every promise held."
+                        : "No breach, but too few bids counted to show much. Is the machine busy?");
+        System.exit(enough ? 0 : 2);
     }
 
     private static Path record(long seed) throws Exception {
         Path out = Files.createDirectories(Path.of("target", "records", String.valueOf(seed)));
         try (ScratchFolder scratch = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
-            ClusterFolder cluster = ClusterFolder.create(scratch.dir().resolve("cluster"), VALIDATORS, DAY.threshold(), 1, Addresses.loopback());
-            try (Supervisor supervisor = new Supervisor(cluster, cluster.processes(_ -> true), JvmSizing.flags(VALIDATORS, 200_000))) {
+            ClusterFolder cluster = ClusterFolder.create(
+                    scratch.dir().resolve("cluster"), VALIDATORS, DAY.threshold(), 1, Addresses.loopback());
+            try (Supervisor supervisor =
+                    new Supervisor(cluster, cluster.processes(_ -> true), JvmSizing.flags(VALIDATORS, 200_000))) {
                 supervisor.holdCeremony();
                 supervisor.start();
                 try (Network network = new Network(cluster.cluster())) {
                     Schedule schedule = Schedule.of(seed);
                     Fault.write(out.resolve("faults.csv"), schedule.faults());
-                    RecordedDay day = new RecordedDay(new Shell(cluster, scratch.dir()), supervisor, network.client().reader());
-                    return Files.writeString(out.resolve("record.json"), Json.pretty(day.play(schedule, new Random(seed))));
+                    RecordedDay day = new RecordedDay(
+                            new Shell(cluster, scratch.dir()),
+                            supervisor,
+                            network.client().reader());
+                    return Files.writeString(
+                            out.resolve("record.json"), Json.pretty(day.play(schedule, new Random(seed))));
                 } finally {
                     supervisor.copyLogs(out.resolve("logs"), Integer.MAX_VALUE);
                 }
@@ -112,7 +140,12 @@ final class RecordedDay {
     }
 
     private Recording play(Schedule schedule, Random random) throws Exception {
-        supervisor.await("the validators", () -> IntStream.rangeClosed(1, VALIDATORS).allMatch(validator -> answer(() -> reader.status(validator, 0)).filter(status -> status.ready()).isPresent()));
+        supervisor.await(
+                "the validators",
+                () -> IntStream.rangeClosed(1, VALIDATORS)
+                        .allMatch(validator -> answer(() -> reader.status(validator, 0))
+                                .filter(status -> status.ready())
+                                .isPresent()));
         AuctionInfo auction = list();
         System.out.println("The auction is open.");
         DayClock clock = new DayClock(auction.closeNs());
@@ -132,7 +165,8 @@ final class RecordedDay {
                 try (Network network = new Network(shell.cluster().cluster())) {
                     Machine machine = scripted
                             ? new Machine.Commands(shell, folder)
-                            : new Machine.Library(new Trader(network.client(), AccountFolder.open(folder)).bids(auction), patience);
+                            : new Machine.Library(
+                                    new Trader(network.client(), AccountFolder.open(folder)).bids(auction), patience);
                     String name = folder.getFileName() + (scripted ? " by command" : "");
                     trading.trade(account, name, machine, pauseMs, own);
                     settled.await();
@@ -141,30 +175,58 @@ final class RecordedDay {
                 }
             }));
         }
-        clock.sleepUntilMs(-40_000 + random.nextInt(20_000));
-        shell.ok("exchange", "suspend", SUSPENDED);
-        Map<String, Long> suspendedUs = Map.of(SUSPENDED, clock.nowUs());
+        long suspendAtMs = -40_000 + random.nextInt(20_000);
+        Future<Map<String, Long>> suspendedUs = threads.submit(() -> {
+            clock.sleepUntilMs(suspendAtMs);
+            Shell.Ran order = shell.insist("exchange", "suspend", SUSPENDED);
+            return order.exit() == 0 ? Map.of(SUSPENDED, clock.nowUs()) : Map.of();
+        });
         clock.sleepUntilMs(-1_000);
         CertifiedResult result = eventually("the result", () -> reader.result(auction.id()));
         long resultUs = clock.nowUs();
         faults.get();
-        supervisor.await("the settlement", () -> answer(() -> reader.auction(AUCTION)).filter(AuctionInfo::hasEnded).isPresent());
+        supervisor.await(
+                "the settlement",
+                () -> answer(() -> reader.auction(AUCTION))
+                        .filter(AuctionInfo::hasEnded)
+                        .isPresent());
         settled.countDown();
         for (Future<?> trader : traders) {
             trader.get();
         }
         List<Map<String, Long>> results = new ArrayList<>();
         for (int validator : IntStream.rangeClosed(1, VALIDATORS).toArray()) {
-            results.add(eventually("the result of validator " + validator, () -> reader.resultFrom(validator, auction.id())).result().lots().stream()
-                    .collect(toMap(LotResult::lot, lot -> lot.price().orElse(Money.ZERO).cents())));
+            results.add(eventually(
+                            "the result of validator " + validator, () -> reader.resultFrom(validator, auction.id()))
+                    .result()
+                    .lots()
+                    .stream()
+                    .collect(toMap(
+                            LotResult::lot,
+                            lot -> lot.price().orElse(Money.ZERO).cents())));
         }
         List<RevealedRow> rows = new ArrayList<>();
         Futures.join(reader.rows(result, 0, rows::addAll));
-        List<Account> accounts = Futures.await(reader.countedBalances(shell.cluster().exchange())).stream()
-                .map(it -> new Account(it.account(), credit(it.account()), it.funds().cents(), it.held().cents(), it.charged().cents()))
+        List<Account> accounts = Futures.await(
+                        reader.countedBalances(shell.cluster().exchange()))
+                .stream()
+                .map(it -> new Account(
+                        it.account(),
+                        credit(it.account()),
+                        it.funds().cents(),
+                        it.held().cents(),
+                        it.charged().cents()))
                 .toList();
-        return new Recording(LOTS, List.copyOf(trading.calls), suspendedUs, schedule.quorumMs() * 1000, resultUs, results,
-                rows.stream().map(row -> row(row, trading)).toList(), accounts, audit());
+        return new Recording(
+                LOTS,
+                List.copyOf(trading.calls),
+                suspendedUs.get(),
+                schedule.quorumMs() * 1000,
+                resultUs,
+                results,
+                rows.stream().map(row -> row(row, trading)).toList(),
+                accounts,
+                audit());
     }
 
     private AuctionInfo list() throws Exception {
@@ -173,23 +235,36 @@ final class RecordedDay {
         for (String account : ACCOUNTS) {
             Path folder = shell.scratch().resolve(account);
             String[] words = {"account", "create", account, "--dir", folder.toString()};
-            Gavel.commandLine(words).setOut(new PrintWriter(enrolment)).setErr(new PrintWriter(Writer.nullWriter())).execute(words);
+            Gavel.commandLine(words)
+                    .setOut(new PrintWriter(enrolment))
+                    .setErr(new PrintWriter(Writer.nullWriter()))
+                    .execute(words);
             Folders.copy(folder, Path.of(folder + "-copy"));
         }
         shell.ok("exchange", "enrol", shell.file(enrolment.toString()));
-        String credits = ACCOUNTS.stream().map(name -> name + "," + new Money(credit(name))).collect(joining("\n"));
+        String credits = ACCOUNTS.stream()
+                .map(name -> name + "," + new Money(credit(name)))
+                .collect(joining("\n"));
         shell.ok("exchange", "credit", shell.file("account,amount\n" + credits), "--reference", "first");
         String lots = LOTS.stream()
-                .map(lot -> lot.name() + "," + new Money(lot.reserve()) + "," + (lot.mw() == 0 ? "," : lot.mw() + "," + Recording.MINUTES))
+                .map(lot -> lot.name() + "," + new Money(lot.reserve()) + ","
+                        + (lot.mw() == 0 ? "," : lot.mw() + "," + Recording.MINUTES))
                 .collect(joining("\n"));
-        shell.ok("exchange", "list", shell.file("lot,reserve,quantity,minutes\n" + lots), "--name", AUCTION, "--close", "+" + -Schedule.OPENS_MS / 1000 + "s");
+        shell.ok(
+                "exchange",
+                "list",
+                shell.file("lot,reserve,quantity,minutes\n" + lots),
+                "--name",
+                AUCTION,
+                "--close",
+                "+" + -Schedule.OPENS_MS / 1000 + "s");
         return Futures.await(reader.auction(AUCTION));
     }
 
     private int audit() throws IOException, InterruptedException {
         Path pass = shell.scratch().resolve("auditor.pass");
         Path export = shell.scratch().resolve("export");
-        shell.ok("audit", "pass", "--out", pass);
+        shell.ok("audit", "pass", "--key", shell.cluster().exchangeKeyFile(), "--out", pass);
         shell.ok("audit", "export", AUCTION, "--pass", pass, "--out", export);
         Shell.Ran audit = shell.run("audit", export, "--chain", shell.scratch().resolve("audits.json"));
         System.out.print(audit.exit() == 0 ? "" : audit);
@@ -202,13 +277,21 @@ final class RecordedDay {
     }
 
     private static Row row(RevealedRow row, Trading trading) {
-        return new Row(row.account(), row.lot(), row.slot().toString(), row.amount().orElse(Money.ZERO).cents(),
-                row.megawatts().map(RevealedRow.Megawatts::quantity).orElse(0), row.deposit().cents(),
-                trading.stampUs(row.rank().stampNs()), row.rank().toString(), row.status().toString(),
+        return new Row(
+                row.account(),
+                row.lot(),
+                row.slot().toString(),
+                row.amount().orElse(Money.ZERO).cents(),
+                row.megawatts().map(RevealedRow.Megawatts::quantity).orElse(0),
+                row.deposit().cents(),
+                trading.stampUs(row.rank().stampNs()),
+                row.rank().toString(),
+                row.status().toString(),
                 row.megawatts().map(RevealedRow.Megawatts::filled).orElse(0));
     }
 
-    private <T> T eventually(String what, Supplier<CompletableFuture<T>> read) throws IOException, InterruptedException {
+    private <T> T eventually(String what, Supplier<CompletableFuture<T>> read)
+            throws IOException, InterruptedException {
         List<T> found = new ArrayList<>();
         supervisor.await(what, () -> answer(read).map(found::add).isPresent());
         return found.getFirst();

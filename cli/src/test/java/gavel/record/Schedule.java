@@ -50,18 +50,26 @@ record Schedule(List<Fault> faults, long quorumMs) {
     static Schedule of(long seed) {
         Random random = new Random(seed);
         List<Integer> validators = new ArrayList<>(List.of(1, 2, 3, 4, 5, 6, 7));
-        List<Fault> faults = new ArrayList<>(List.of(new Fault(OPENS_MS + 4_000, SNAPSHOT, List.copyOf(validators), List.of(), "")));
+        List<Fault> faults =
+                new ArrayList<>(List.of(new Fault(OPENS_MS + 4_000, SNAPSHOT, List.copyOf(validators), List.of(), "")));
         List<Episode> episodes = new ArrayList<>(DURING);
         Collections.shuffle(episodes, random);
         Episode last = AT_THE_CLOSE.get(Math.floorMod(seed, AT_THE_CLOSE.size()));
         episodes.add(last);
         for (int i = 0; i < episodes.size(); i++) {
             Episode episode = episodes.get(i);
-            long atMs = i < DURING.size() ? OPENS_MS + 6_000 + 9_000L * i + random.nextInt(2_000) : -50 - random.nextInt(600);
+            long atMs = i < DURING.size()
+                    ? OPENS_MS + 6_000 + 9_000L * i + random.nextInt(2_000)
+                    : -50 - random.nextInt(600);
             Collections.shuffle(validators, random);
             List<Integer> victims = List.copyOf(validators.subList(0, episode.validators));
             for (Action action : episode.actions) {
-                faults.add(new Fault(action == episode.actions.getFirst() ? atMs : atMs + episode.forMs, action, victims, List.of(), ""));
+                faults.add(new Fault(
+                        action == episode.actions.getFirst() ? atMs : atMs + episode.forMs,
+                        action,
+                        victims,
+                        List.of(),
+                        ""));
             }
         }
         return new Schedule(faults, last.validators > 2 ? faults.getLast().atMs() : 0);

@@ -41,16 +41,33 @@ final class Trading {
     }
 
     /** The pauses shrink to a tenth in the last two seconds. */
-    void trade(String account, String name, Machine machine, long pauseMs, Random random) throws IOException, InterruptedException {
+    void trade(String account, String name, Machine machine, long pauseMs, Random random)
+            throws IOException, InterruptedException {
         while (clock.nowMs() < ENDS_MS) {
-            Word last = latest.getOrDefault(account, Word.withdrawal(lots.getFirst().name(), 1));
-            Lot lot = lots.stream().filter(one -> one.name().equals(last.lot())).findFirst().orElseThrow();
+            Word last =
+                    latest.getOrDefault(account, Word.withdrawal(lots.getFirst().name(), 1));
+            Lot lot = lots.stream()
+                    .filter(one -> one.name().equals(last.lot()))
+                    .findFirst()
+                    .orElseThrow();
             switch (random.nextInt(12)) {
                 case 0, 1, 2, 3 -> give(account, name, machine, Verb.PLACE, bids(1 + random.nextInt(3), random));
                 case 4, 5, 6 -> give(account, name, machine, Verb.REPLACE, List.of(bid(lot, last.line(), random)));
-                case 7 -> give(account, name, machine, Verb.WITHDRAW, List.of(Word.withdrawal(last.lot(), random.nextInt(3) == 0 ? 0 : last.line())));
-                case 8, 9 -> give(account, name, machine, Verb.SET,
-                        Stream.concat(bids(random.nextInt(12), random).stream(), Stream.of(Word.withdrawal("", 0))).toList());
+                case 7 ->
+                    give(
+                            account,
+                            name,
+                            machine,
+                            Verb.WITHDRAW,
+                            List.of(Word.withdrawal(last.lot(), random.nextInt(3) == 0 ? 0 : last.line())));
+                case 8, 9 ->
+                    give(
+                            account,
+                            name,
+                            machine,
+                            Verb.SET,
+                            Stream.concat(bids(random.nextInt(12), random).stream(), Stream.of(Word.withdrawal("", 0)))
+                                    .toList());
                 case 10 -> give(account, name, machine, Verb.LIST, List.of());
                 default -> give(account, name, machine, Verb.RESEND, List.of());
             }
@@ -60,18 +77,24 @@ final class Trading {
         }
     }
 
-    void give(String account, String name, Machine machine, Verb verb, List<Word> words) throws IOException, InterruptedException {
+    void give(String account, String name, Machine machine, Verb verb, List<Word> words)
+            throws IOException, InterruptedException {
         words.stream().filter(word -> word.deposit() > 0).findFirst().ifPresent(bid -> latest.put(account, bid));
         long beganUs = clock.nowUs();
         Machine.Answer answer = machine.give(verb, words);
         long endedUs = clock.nowUs();
         List<Receipt> receipts = answer.bids().stream()
                 .filter(bid -> bid.has("rank"))
-                .map(bid -> new Receipt(bid.path("slot").asText(), Machine.cents(bid.path("deposit")),
+                .map(bid -> new Receipt(
+                        bid.path("slot").asText(),
+                        Machine.cents(bid.path("deposit")),
                         stampUs(bid.path("rank").path("stampNs").asLong()),
-                        bid.path("state").asText().equals("acknowledged") || bid.path("status").asText().matches("won|lost")))
+                        bid.path("state").asText().equals("acknowledged")
+                                || bid.path("status").asText().matches("won|lost")))
                 .toList();
-        List<Word> answered = words.stream().map(word -> word.answered(answer.of().apply(word))).toList();
+        List<Word> answered = words.stream()
+                .map(word -> word.answered(answer.of().apply(word)))
+                .toList();
         calls.add(new Call(account, name, verb, beganUs, endedUs, answered, answer.told(), receipts, answer.said()));
     }
 
@@ -83,7 +106,8 @@ final class Trading {
     private List<Word> bids(int count, Random random) {
         List<Word> bids = new ArrayList<>();
         while (bids.size() < count) {
-            Word bid = bid(lots.get((int) (Math.pow(random.nextDouble(), 3) * lots.size())), 1 + random.nextInt(3), random);
+            Word bid = bid(
+                    lots.get((int) (Math.pow(random.nextDouble(), 3) * lots.size())), 1 + random.nextInt(3), random);
             if (bids.stream().noneMatch(bid::reaches)) {
                 bids.add(bid);
             }
@@ -94,6 +118,12 @@ final class Trading {
     /** There are few prices, so that ties are common. */
     private Word bid(Lot lot, int line, Random random) {
         int mw = lot.mw() == 0 ? 0 : 1 + random.nextInt(40);
-        return new Word(lot.name(), line, 1_001 + 37L * random.nextInt(12), mw, deposits.incrementAndGet(), Recording.Told.UNCONFIRMED);
+        return new Word(
+                lot.name(),
+                line,
+                1_001 + 37L * random.nextInt(12),
+                mw,
+                deposits.incrementAndGet(),
+                Recording.Told.UNCONFIRMED);
     }
 }
