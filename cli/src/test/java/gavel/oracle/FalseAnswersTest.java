@@ -121,6 +121,44 @@ class FalseAnswersTest {
     }
 
     @Test
+    void aVoidBidThatMovedIsStillStaleOnItsOldLine() {
+        check("""
+                main> place north 30
+                main> place north 30 #2, north 50 #1
+                drop_north
+                postpone
+                main> place north 30 #1
+                exits 2
+                stands nothing
+                """);
+    }
+
+    @Test
+    void aVoidBidIsPastThoughItsFirstWithdrawalHadNoReceipt() {
+        check("""
+                main> place DE 52x92
+                main stalled_entries> withdraw DE
+                revoke
+                main> withdraw DE
+                revoke
+                close
+                main> list
+                exits 0
+                """);
+    }
+
+    @Test
+    void aWithdrawalThatWaitedStopsForALaterOneOnTheLineWhereItFindsItsBid() {
+        check("""
+                main> set DE 50x90 peak #3
+                other java brief_outage> withdraw DE peak
+                exits 2
+                main> withdraw DE peak
+                stands nothing
+                """);
+    }
+
+    @Test
     void anOutageDoesNotPassOffACancelledListingAsTheLatest() {
         check("""
                 main> place north 20

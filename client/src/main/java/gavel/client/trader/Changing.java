@@ -194,7 +194,10 @@ final class Changing {
     private void withdraw(BidName name, LineId id, Optional<Word> found) {
         if (claim(name, id)) {
             LineView line = view.line(id);
-            planner.say(line, Optional.empty(), Money.ZERO, Entries.NO_MARK, "");
+            List<LineView> lines = Stream.concat(Stream.of(line), found.map(it -> view.line(it.id)).stream())
+                    .toList();
+            Revision revision = planner.revisionAbove(id.lot(), lines);
+            planner.seal(planner.draft(line, revision, Optional.empty(), Money.ZERO, Entries.NO_MARK, "", Scope.LINE));
             Optional<Word> bid = found.or(line::shown);
             Step step =
                     Step.withdrawing(line, bid.map(it -> reference(name, it)).orElse(name.reference()));

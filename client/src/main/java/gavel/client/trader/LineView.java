@@ -259,7 +259,7 @@ final class LineView {
                 nearestFirst.stream().filter(later -> ends(later, word)).findFirst();
         // A void entry's row does not say whether the trader had taken it back.
         boolean putOut = word.status().filter(LineView::meansPutOut).isPresent()
-                || (word.isVoided() && ending.filter(Word::isProven).isPresent());
+                || (word.isVoided() && nearestFirst.stream().anyMatch(later -> later.isProven() && ends(later, word)));
         if (word.revealed.isPresent() && !putOut && word.listing.equals(view.present())) {
             return State.REVEALED;
         } else if (at < 0) {

@@ -4,6 +4,7 @@ import gavel.client.trader.Plan.Action;
 import gavel.client.trader.Plan.Step;
 import gavel.client.trader.Rows.Naming;
 import gavel.client.trader.Rows.Row;
+import gavel.protocol.bid.Entries;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -170,12 +171,14 @@ final class Placing {
     /** Whether the row's bid has been replaced or withdrawn since it was given. */
     private boolean isStale(Row row, LineView line) {
         Wish wish = row.wish();
-        boolean isLast = line.top().filter(top -> says(top, wish)).isPresent();
-        Stream<Word> elsewhere = endedElsewhere.getOrDefault(Optional.of(wish.ask()), List.of()).stream()
-                .filter(bid -> row.naming() != Naming.LINE || bid.id.equals(row.id()));
+        Stream<Word> elsewhere = row.naming() == Naming.LINE
+                ? view.voidLine(row.id()).filter(past -> !endsWith(past, wish)).stream()
+                        .flatMap(LineView::givenBids)
+                        .filter(bid -> !view.isBarred(bid))
+                : endedElsewhere.getOrDefault(Optional.of(wish.ask()), List.of()).stream();
         Stream<Word> overridden = inOwnBooks.getOrDefault(row.id(), List.of()).stream()
                 .filter(member -> line.highestRevision() > member.precedence.revision());
-        return !isLast
+        return !endsWith(line, wish)
                 && Stream.of(line.givenBids(), elsewhere, overridden)
                         .flatMap(bids -> bids)
                         .anyMatch(bid -> says(bid, wish));
@@ -227,11 +230,13 @@ final class Placing {
 
     private Optional<String> withItsReference(Row row) {
         Wish wish = row.wish();
-        if (wish.reference().isEmpty()) {
+        if (row.mark() == Entries.NO_MARK) {
             return Optional.empty();
         }
-        Stream<Word> live =
-                view.references().bidsWith(lot, wish.reference()).filter(bid -> Finder.isLive(view.line(bid.id), bid));
+        Stream<Word> named = wish.reference().isEmpty()
+                ? view.references().bidsWith(lot, row.mark())
+                : view.references().bidsWith(lot, wish.reference());
+        Stream<Word> live = named.filter(bid -> Finder.isLive(view.line(bid.id), bid));
         return Stream.concat(live, Stream.ofNullable(stagedByMark.get(row.mark())))
                 .filter(bid -> !set.contains(bid.id))
                 .findFirst()
@@ -250,6 +255,10 @@ final class Placing {
                 ? Optional.ofNullable(othersByAsk.get(Optional.of(row.wish().ask())))
                         .or(() -> unnumberedOther)
                 : others.stream().findFirst();
+    }
+
+    private boolean endsWith(LineView line, Wish wish) {
+        return line.top().filter(top -> says(top, wish)).isPresent();
     }
 
     private boolean says(Word word, Wish wish) {

@@ -60,10 +60,13 @@ final class References {
 
     /** Every bid on the lot that has had the reference, the void ones too. */
     Stream<Word> bidsWith(String lot, String reference) {
-        Map<Long, List<Word>> bids = lot(lot).bids();
-        return bids.isEmpty()
+        return lot(lot).bids().isEmpty()
                 ? Stream.empty()
-                : marks(lot, reference).stream().flatMap(mark -> bids.getOrDefault(mark, List.of()).stream());
+                : marks(lot, reference).stream().flatMap(mark -> bidsWith(lot, mark));
+    }
+
+    Stream<Word> bidsWith(String lot, long mark) {
+        return lot(lot).bids().getOrDefault(mark, List.of()).stream();
     }
 
     /** Whether the bid has the reference. Any has the empty one. */

@@ -119,7 +119,7 @@ final class Rows {
         return view.line(id)
                 .givenBids()
                 .filter(bid ->
-                        bid.isNamed() && (isNamedLine || bid.slot.toString().equals(wish.slot())))
+                        bid.isNamed() && (isNamedLine || bid.slot.toString().startsWith(wish.slot())))
                 .findFirst()
                 .map(Word::name);
     }
