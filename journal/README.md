@@ -128,7 +128,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Changed tests](changed-tests.md) | which tests lines removed or changed, and what was restored |
 | [The test suite's time](test-suite-time.md) | how the tests are spread over the cores |
 | [Contradictions](contradictions.md) | where the manuals of 4.0.0 disagreed, and how each was settled |
-| [Old bugs' scripts](old-bug-scripts.md) | which still pass on lines, and which were adapted |
+| [Old bugs' scripts](old-bug-scripts.md) | which still pass, which were adapted, and a real upgrade from 5.0.0 |
 | [Traders' lives](traders-lives.md) | the first model test of a trader's life |
 | **Checks, each by a model that wrote none of the code** | |
 | [A trader's trial of 6.0.0](trader-trial-of-6.md) | what a model tester found through every interface, and two finds that stay as rules |

@@ -1,4 +1,4 @@
-# The testers' older bug scripts, on 5.0.0
+# The testers' bug scripts, on 5.0.0 and 6.0.0
 
 **The problem.** Independent testers left 90 scripts, each of which plays one bug of a release before 4.0.0 on real processes. Formats and commands have changed since,
 so a failure can be a regression, a deliberate break, or only a starved machine.
@@ -142,3 +142,94 @@ These ran on ee62a713 (E) and cb1e7df5 (F), with no controls, on 4 cores that we
 | `newcomer-starves-in-rush` | F: 0 | all four commands had receipts, in 2.6 to 4.3 s. It ran smaller, with 4 validators on one core and 1,500 bids a second from 1,000 accounts. That size was not shown to fail on an old release |
 
 The long soak and the outside client's own scenarios have not run.
+
+## On 6.0.0
+
+A model that had written none of 6.0.0 ran these on ea4b3522 (A) and 969cb414 (B), at load averages of 90 to 330 on 32 cores.
+
+### An upgrade with auctions open
+
+5.0.0's own command ran four validators and eleven accounts, and left three auctions open: one with deposits, one with a credit limit, and one that had been postponed.
+They had further lines, unnamed steps, references, books, two books with no commit, plain and write-only bids from TypeScript, a planned change of key and a revocation.
+Three folders each stored eight instructions in outages. None of those reached the cut by itself, so 6.0.0's desk delivered one folder's from a copy of it, and they counted while it had no answer. The checks ran on A, from copies of the disks.
+
+| check | result |
+| --- | --- |
+| each bid is kept | the key alone lists the same bids, slots and stamps under both releases |
+| each can be changed | 67 bids were each replaced from the old folder and from the key alone, and then withdrawn from one of the two. None of the 201 commands failed |
+| none doubles | old files stop with 2 or stand already, with `--further` too. A book replaces the old lines, plain bids included, and says what ranks anew |
+| stored instructions | they had their true states, except in [two cases](bugs/outage-entries-after-the-upgrade.md), which are fixed |
+| a postponement into the new rules | `bid again` copies each readable bid once, and names the write-only ones |
+| the close | in those three auctions and a new one, the 118 bids that counted were those that the lists showed, and every charge matched a separate sum. All four passed the audit, in a chain that 5.0.0 had begun |
+| 5.0.0's programs | its command and its TypeScript client are told to upgrade, though its `exchange ready` still passes. Its validator is kept out, and the others' logs say to upgrade it. Once upgraded, it catches up |
+
+5.0.0's validators do not refuse 6.0.0's command, and the bid that it placed there was kept.
+
+### The scripts
+
+The first seven are bugs of 5.0.0, and the other 53 are bugs that 5.0.0 had fixed. Each ran in a network namespace of its own, three to five at a time.
+All end rightly, 11 of them as adapted, and one although it exits with 1. No check of a bug was changed.
+Not run were 40 of the controls, `sealed-library-relists-confidential-as-public`, and the scripts of the sections above.
+
+| script | exit codes | control | adapted, and seen |
+| --- | --- | --- | --- |
+| `desk-waits-on-dead-connections` | A: 0 | A: 0 | |
+| `dataframe-index-is-ignored` | A: 0 | A: 0 | |
+| `same-delivery-sold-twice` | A: 0 | A: 0 | |
+| `receipt-by-slot-names-whole-book` | A: 0 | A: 0 | |
+| `list-exits-0-while-nothing-counts` | A: 0 | A: 0 | |
+| `audit-prints-false-sum` | A: 0 | A: 0 | |
+| `book-counts-change-as-unchanged` | A: 0 | A: 0 | |
+| `bidder-again-calls-standing-bid-overridden` | A: 0 | B: 0 | |
+| `bidder-book-that-fits-is-refused` | A: 0 | B: 0 | |
+| `bidder-exit-2-sends-stored-raise` | A: 0 | B: 0 | not adapted. The raise says that nothing was sent or stored |
+| `bidder-heading-unit-is-ignored` | A: 0 | B: 0 | |
+| `bidder-interrupted-book-blocks-next` | A: 2, A: 0 | B: 0 | its set-up accepts exit code 3 from a list, as a book may yet count |
+| `bidder-known-bar-between-listings-voids-nothing` | A: 0 | not run | |
+| `bidder-known-later-instruction-loses` | A: 2, A: 0 | B: 0 | the slow change stops with 2 and says to give it again, so it is given again |
+| `bidder-known-list-of-other-auction-places-withdrawn` | A: 0 | not run | |
+| `bidder-known-outage-price-lands-on-other-bid` | A: 0 | not run | not adapted. The change says that nothing was sent or stored |
+| `bidder-known-second-place-joins-curve` | A: 0 | not run | |
+| `bidder-known-undated-withdrawal-has-no-warning` | A: 1, A: 0 | B: 0 | the withdrawal says that nothing was sent or stored, so it is given again with the wrong clock. The close is 25 s later |
+| `bidder-known-withdrawal-by-slot-misses-moved-bid` | A: 1, A: 0 | B: 0 | the outage ends after 7 s, since nothing is stored. A slot is refused, so the reference is given |
+| `bidder-numbered-resend-doubles-step` | A: 0 | not run | |
+| `bidder-own-book-blamed-on-another-machine` | A: 0 | not run | |
+| `bidder-relisted-lot-revives-withdrawn-bid` | A: 0, B: 0 | not run | `--relist`. Without it the lots were gone, and the first pass showed nothing |
+| `bidder-replace-calls-standing-bid-withdrawn` | A: 0 | not run | not adapted. The withdrawal says that nothing was sent or stored |
+| `bidder-send-exits-0-for-row-that-is-out` | A: 0 | not run | |
+| `bidder-standing-step-called-replaced` | A: 1 | B: 1 | not adapted. Both steps stand and win. Its single `bid place` is line 1 now, so it stops with 2 and sends nothing, which the script counts as the bug. The stop is right, but it says "replaced or withdrawn" and names no line |
+| `bidder-withdrawal-file-takes-another-step` | A: 2, A: 0 | B: 0 | its set-up withdraws by line, since a slot is refused. The close is 15 s later |
+| `connector-autumn-hour-refuses-book` | A: 0 | not run | |
+| `connector-awards-gone-after-handover` | A: 2, A: 2, B: 0 | not run | the old validators `accept` the next cluster |
+| `connector-board-ignores-handover` | A: 2, A: 2, B: 2, B: 0 | not run | the same |
+| `connector-book-hides-pending-book` | A: 0 | not run | |
+| `connector-book-lists-void-bids-after-result` | A: 2, B: 0 | not run | not adapted. The first run reached the close during its set-up |
+| `connector-declined-book-counts` | A: 0 | not run | |
+| `connector-desk-keeps-every-day-in-heap` | A: 2, B: 0 | not run | not adapted. The first run reached the close during its set-up |
+| `connector-desk-overview-stale` | A: 0 | not run | |
+| `connector-one-desk-overspends` | A: 0 | not run | |
+| `connector-retry-with-iterator-withdraws-all` | A: 0 | not run | |
+| `connector-timed-out-book-displaces-confirmed` | A: 0 | not run | |
+| `connector-ts-stale-lines-stand` | A: 0 | not run | |
+| `host-desk-logs-book-in-clear` | A: 0 | not run | |
+| `host-paused-command-blocks-withdrawal` | A: 0 | not run | |
+| `host-short-sleep-displaces-confirmed` | A: 0 | not run | |
+| `host-slewed-clock-displaces-confirmed` | A: 2, B: 0 | B: 0 | it no longer waits for the change to be stored. The command says that nothing was |
+| `host-two-programs-false-deadlock` | A: 1, B: 0 | B: 0 | each further bid has a line. Without one all were refused |
+| `record-cancel-exits-0-and-auction-sells` | A: 0 | not run | |
+| `record-delayed-book-undoes-withdrawal` | A: 0 | not run | |
+| `record-held-suspension-takes-local-clock` | A: 0 | not run | |
+| `record-missed-bar-exits-0` | A: 0 | not run | |
+| `record-restart-renews-allowance` | A: 0 | not run | |
+| `record-stale-lots-exit-0` | A: 0 | not run | |
+| `sealed-again-tells-which-bids-exceed-a-bound` | A: 0 | not run | |
+| `sealed-amount-in-process-list` | A: 0 | not run | |
+| `sealed-anyone-reads-refused-payouts` | A: 0 | not run | |
+| `sealed-cheapest-row-shows` | A: 0 | not run | |
+| `sealed-confidential-proof-is-world-readable` | A: 0 | not run | |
+| `sealed-desk-tells-exchange-the-amount` | A: 0 | not run | |
+| `sealed-outage-change-derives-deposit-from-amount` | A: 0 | not run | |
+| `sealed-python-gives-book-to-port-squatter` | A: 0 | not run | |
+| `sealed-store-is-world-readable` | A: 0 | not run | |
+| `sealed-unchanged-prices-show` | A: 0 | not run | |
+| `sealed-write-only-bids-become-readable` | A: 2, B: 0 | B: 0 | the bid in the outage fails, and is given again afterwards |
