@@ -175,7 +175,7 @@ final class RecordedDay {
                 }
             }));
         }
-        long suspendAtMs = -40_000 + random.nextInt(20_000);
+        long suspendAtMs = -40_000L + random.nextInt(20_000);
         Future<Map<String, Long>> suspendedUs = threads.submit(() -> {
             clock.sleepUntilMs(suspendAtMs);
             Shell.Ran order = shell.insist("exchange", "suspend", SUSPENDED);
