@@ -25,7 +25,7 @@ Each had 7 validators with a quorum of 5, on 11 shared cores of a 32-core machin
 | 2 | all killed | | | | | no record |
 
 Seed 1 printed "Every promise held" with nothing confirmed, which is why the command now fails a day on which few bids counted. In seed 2 the suspension found no quorum in time and said so, as the manual allows.
-The recorder took that for an error, and now records the account as not suspended. An earlier try of seed 0 was lost to a wrong option in the recorder's audit.
+The recorder took that for an error, and now records the account as not suspended. One try of seed 0 was lost to a wrong option in the recorder's audit, and a second of seed 2 was stopped to free the machine.
 
 ## The promises
 
