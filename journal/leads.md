@@ -5,8 +5,10 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 **Validators**
 
 - With one of four validators paused and 30 credits a second, `exchange accounts` twice exited with 3, and once took 24 s. By reading, it needs equal pages from validators whose heights keep moving.
-- `SeveralDaysTest` failed once with "no good bid got a receipt", while the machine had a load near 200. The cause was not traced. Its day lasts 3 s, and a test in the same JVM sealed 6 s late just then.
-  Starving it did not bring the failure back: it passed on four, two and one shared core at a low priority.
+- `SeveralDaysTest` fails with "no good bid got a receipt" on a starved machine, since bidding lasts 3 s. At machine loads of 150 to 370, it did on two of six days, and 5.0.0 on none of six beside it. On its four worst days, each release counted at most 150 of 1,500 bids.
+  In one failure the listing and the sealing were late, so that the first bid left 0.7 s before the close. The check goes by when bids were due, and blames the cluster.
+  In the other, 829 bids left over 1 s ahead, but a validator heard no quorum voting from 1.8 to 0.9 s before the close, and the leader was then due to be killed.
+- `RehearsalTest.validatorsThatSitOnBidsAndAForgetfulNatCostNoBid` fails on a starved machine, [as 5.0.0 does](bugs/sitter-in-a-slow-cluster.md#measured-again-for-600). Both failed four of nine runs, but 5.0.0 passed over fewer bids. That may be chance, and needs runs under a steady load.
 - With 21 validators and two shards on eight shared cores, 110 rows had their result after 180 s. On six cores a day with no faults took 45 s, and three auctions together had no result in 2 minutes.
   By reading, `Closing` and `CutMaker` retry at a fixed rate, which starved cores cannot keep up with.
 - If an outage ends 300 to 400 ms before the close, as many bids miss with `keep` as without.
