@@ -24,8 +24,8 @@ final class View {
         this.instructions = instructions.stream()
                 .sorted(Comparator.comparing((Instruction it) -> !terms.isBarred(it))
                         .thenComparing(it -> !terms.isCancelled(it))
-                        .thenComparing(it -> it.date().order())
-                        .thenComparing(Instruction::step))
+                        .thenComparingDouble(it -> it.date().order())
+                        .thenComparingInt(Instruction::step))
                 .toList();
     }
 

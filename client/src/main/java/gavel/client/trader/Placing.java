@@ -149,10 +149,13 @@ final class Placing {
         Wish wish = row.wish();
         Optional<Word> holder = line.top().filter(top -> view.counts(top) && !top.isWithdrawal());
         if (isStale(row, line)) {
-            return Optional.of(
-                    wish.mistake(
-                            "amount",
-                            "this bid was given before, and then replaced or withdrawn. If you mean it, use 'gavel bid replace' or 'gavel bid set'. To place a withdrawn bid afresh, give it a new reference"));
+            return Optional.of(wish.mistake(
+                    "amount",
+                    "this bid was given before, and then replaced or withdrawn. If you mean it, use 'gavel bid replace' or 'gavel bid set'. To place a withdrawn bid afresh, give it a new reference"
+                            + (row.naming() == Naming.POSITION
+                                    ? ". With no line of its own, this row is for line "
+                                            + row.id().line()
+                                    : "")));
         } else if (holder.isPresent() && row.naming() != Naming.LINE) {
             return Optional.of(taken(row, holder.get()));
         } else if (row.naming() == Naming.POSITION && allowsFurther()) {
@@ -242,7 +245,7 @@ final class Placing {
                 .findFirst()
                 .map(bid -> wish.mistake(
                         "reference",
-                        "the bid%s on line %s has this reference, and would stand too. Replace or withdraw that bid, or set the whole book"
+                        "the bid%s on line %s has this reference, and would stand too. Give this row that line, withdraw that bid, or set the whole book"
                                 .formatted(of(bid), bid.id.line())));
     }
 
