@@ -104,7 +104,7 @@ public final class Judge {
                         Collectors.mapping(branch -> branch.objection.orElseThrow(), Collectors.toList())));
         List<Breach> nearest = byPending.firstEntry().getValue().stream()
                 .distinct()
-                .sorted(Comparator.comparing(Breach::step)
+                .sorted(Comparator.comparingInt(Breach::step)
                         .thenComparing(Breach::rule)
                         .thenComparing(Breach::detail))
                 .toList();
