@@ -61,7 +61,7 @@ Each round searched the newest client. A failure was shrunk, and then decided by
 The bold ones would have made a trader pay what it did not mean. `secrecy` failed in no round.
 
 Round 8 had 2,500 histories each of `all`, `all,crowded`, `all,damaged_keys` and `all,only_books`, from the seed 1,000,000. It was to be 20,000, and was stopped for lack of processor time.
-Its three differences were not mended. None makes a trader pay what it did not ask for.
+Its three differences were mended in the client afterwards, and are in `FalseAnswersTest`. None made a trader pay what it did not ask for.
 
 | history | the client | the manual |
 | --- | --- | --- |
