@@ -2,6 +2,11 @@
 
 Independent model testers and readers of 5.0.0 suspected these, by reading or from runs with no control. Each needs an attempt to reproduce it.
 
+**Traders**
+
+- `TradersLifeTest.whatStandsIsAlwaysOneWholeBook[3]` failed once on 2b3bb498, on a crowded machine and before a dozen fixes of the client. It has passed since, and was not traced.
+- On a fresh build, commands that start together each run their own `prepare`.
+
 **Validators**
 
 - With one of four validators paused and 30 credits a second, `exchange accounts` twice exited with 3, and once took 24 s. By reading, it needs equal pages from validators whose heights keep moving.

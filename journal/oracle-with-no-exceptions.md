@@ -86,3 +86,10 @@ The counts include these false alarms. Each was changed to what the manual says.
 
 Of 136, 74 asked for what is now refused. They are in `RemovedFeaturesTest` with that refusal. The 58 with an outage or a failed read are played a second time with their entries held instead, so that
 the instruction is sealed and then late. Two slow commands that 5.0.0 confirmed now stop with 2 and succeed when repeated, since another machine's change came a second before them.
+
+## Twenty thousand new histories
+
+On 581172c6, which has those three fixes, 5,000 histories of each of the four sets ran, from the seeds 2,000,000, 2,010,000, 2,020,000 and 2,030,000. **Five failed,** in four shapes. None of 2,000 failed for `secrecy`, from 2,100,000.
+
+In each, what stands is what the model wants, and the client stops or doubts where the model expects success. `CautiousAnswersTest` marks all four. By reading, the manual takes the client's side in two: the folder that lacks a reference's text, and the stale void bid.
+The model was left alone, since whoever changes it must not have read the client.
