@@ -102,3 +102,21 @@ By the medians, results take 17% longer, a bid takes 7% more processor time, and
 | time the cores waited for the host, s | 20 | 64 | 267 | 16 | 15 | 62 |
 
 The rush wait, the time to results and the processor time were worse in each pair: by 39%, 10% and 3% in the medians. All ranges overlap.
+
+## The fixes of 6.0.0
+
+f29b217f (5.0.0) and 6b4a2866 ran in turn, with 21 validators and the load on one machine of 32 cores without AVX-512. The later commits changed no validator.
+
+    benchmarks/whole-day.sh --audit --seed 7
+
+| run | 5.0.0, first | second | third | 6b4a2866, first | second | third |
+| --- | --- | --- | --- | --- | --- | --- |
+| rush wait, ms | 1,816 | 3,574 | 2,480 | 1,918 | 3,205 | 1,505 |
+| missed bids | 3,727 | 17,777 | 7,376 | 16,050 | 13,830 | 1,346 |
+| last safe moment, ms before the close | 570 | 1,420 | 590 | 710 | 1,330 | 390 |
+| time to results, ms | 11,108 | 13,919 | 11,111 | 10,727 | 11,649 | 10,746 |
+| processor time for each bid, µs | 1,858 | 1,972 | 1,929 | 1,914 | 1,897 | 1,923 |
+| time the cores waited for the host, s | 15 | 23 | 30 | 10 | 57 | 110 |
+
+All six passed the check and the audit. Every range overlaps, so these runs show neither a cost nor a gain. The machine is full in the last second, and missed bids vary tenfold between runs of one build.
+This day's accounts only send, so it says nothing of the rewritten trader's speed.

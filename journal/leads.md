@@ -4,7 +4,6 @@ Independent model testers and readers of 5.0.0 suspected these, by reading or fr
 
 **Traders**
 
-- `TradersLifeTest.whatStandsIsAlwaysOneWholeBook[3]` failed once on 2b3bb498, on a crowded machine and before a dozen fixes of the client. It has passed since, and was not traced.
 - On a fresh build, commands that start together each run their own `prepare`.
 
 **Validators**
