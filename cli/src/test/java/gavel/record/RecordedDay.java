@@ -40,6 +40,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -205,7 +206,7 @@ final class RecordedDay {
                             LotResult::lot,
                             lot -> lot.price().orElse(Money.ZERO).cents())));
         }
-        List<RevealedRow> rows = new ArrayList<>();
+        List<RevealedRow> rows = Collections.synchronizedList(new ArrayList<>());
         Futures.join(reader.rows(result, 0, rows::addAll));
         List<Account> accounts = Futures.await(
                         reader.countedBalances(shell.cluster().exchange()))
