@@ -47,3 +47,16 @@ Ports needed no new scheme, since each JVM already claims blocks of them by list
 
 Two tests failed by chance meanwhile. One was [the vector code](bugs/vector-code-never-warm.md). The other was `PrefixTest`, which cuts RocksDB's manifest short, and failed once because a table that the shorter one names was gone.
 A compaction that finishes before the close would do that, so the test now puts those tables back.
+
+## The first whole run in stages
+
+581172c6 took 1,394 s on 32 cores, with the oracle's search, four recorded days and the start of another run beside it. So the target of 12 minutes is missed.
+
+| stage | longest part | wall, s | that part's CPU, s |
+| --- | --- | --- | --- |
+| what reads no clock | `sim` | 242 | 2,605 |
+| the rehearsals | `rehearsal` | 257 | 2,320 |
+| the other Java clusters | `cli` | 331 | 1,567 |
+| the web, Python and the linters | `web` | 432 | 1,968 |
+
+All parts together took about 12,000 s of CPU, which is over 6 minutes of 32 cores. At one look during the third stage 63% of the cores were idle, so joining the last two stages is the next thing to try.
