@@ -41,7 +41,7 @@ class AccountsTest extends Market {
         Ran second = run("bid place south 20 --deposit 2000");
         // Each of the other three validators may take one before it has counted the first: see ChangesTest.
         for (int taken = 1; second.exit() == 0 && taken <= 3; taken++) {
-            second = run("bid place south %s --deposit 2000 --further", 20 - taken);
+            second = run("bid place south %s --deposit 2000 --line %s", 20 - taken, 1 + taken);
         }
         assertThat(second.exit()).isNotZero();
         assertThat(second.out() + second.err()).contains("has used its allowance");
