@@ -223,3 +223,7 @@ The same reader built each attempt at its own commit, and ran it.
 
 The argument that [`bid send` must read every earlier row](bugs/load-standby-cannot-withdraw-in-time.md) holds as far as it goes, and nothing was built.
 The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven validators could vouch for the hashes of a listing's pieces, which needs a new request and no stored format.
+
+## A bid is timely at 400 ms on a day with faults
+
+`CheckerTest.aBidMissedHalfASecondBeforeTheCloseCountsOnlyInTheNearerFigures` pinned the old margin of 1 s. It now expects that bid to count as missed, which is stricter.

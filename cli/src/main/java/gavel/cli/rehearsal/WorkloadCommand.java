@@ -98,6 +98,12 @@ public final class WorkloadCommand extends Action {
     private double amendPercent;
 
     @Option(
+            names = "--late",
+            paramLabel = "PERCENT",
+            description = "Send this share of the rows after the close, nine tenths of them in the first second.")
+    private @Nullable Double latePercent;
+
+    @Option(
             names = "--reading-programs",
             paramLabel = "PERCENT",
             description = "Have this share of the accounts read their entries from a quorum before and after a bid.")
@@ -142,7 +148,8 @@ public final class WorkloadCommand extends Action {
                 flood,
                 amendPercent,
                 unopenablePercent,
-                accounts);
+                accounts,
+                latePercent);
         Workload day = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario))
                 .withReads(programPercent, commandPercent, seed)
                 .plusAccounts(greedy, greedyAccount());

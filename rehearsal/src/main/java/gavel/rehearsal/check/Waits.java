@@ -39,7 +39,6 @@ public record Waits(
             new Waits(0, 0, 0, Map.of(), Map.of(), 0, new To400Ms(0, Map.of()), Spread.NONE, Map.of());
 
     private static final int CALM_MARGIN_MS = 250;
-    private static final int FAULTY_MARGIN_MS = 1_000;
     private static final int NEAR_MARGIN_MS = 400;
     private static final int RUSH_SECONDS = 90;
     private static final int LAST_MOMENTS_MS = 3_000;
@@ -95,7 +94,7 @@ public record Waits(
             } else if (bid.atMs() <= -NEAR_MARGIN_MS && second == -1) {
                 nearBySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
             }
-            if (bid.atMs() > -(calm && !bid.inSet() ? CALM_MARGIN_MS : FAULTY_MARGIN_MS)) {
+            if (bid.atMs() > -(calm && !bid.inSet() ? CALM_MARGIN_MS : NEAR_MARGIN_MS)) {
                 continue;
             }
             timely++;

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param amendPercent the percentage of rows that re-price, repeat or withdraw their account's latest bid
  * @param unopenablePercent the percentage of bids made unopenable, on top of the few that every day has
  * @param accountCount how many accounts bid, if not as many as the scale gives
+ * @param latePercent the percentage of rows that come after the close, nine tenths of them in the first second. Without
+ *     it, 0.2% are spread evenly over two seconds
  */
 public record Recipe(
         double scale,
@@ -23,7 +25,8 @@ public record Recipe(
         int flood,
         double amendPercent,
         double unopenablePercent,
-        @Nullable Integer accountCount) {
+        @Nullable Integer accountCount,
+        @Nullable Double latePercent) {
     public static final int STANDARD_BIDS = 1_500_000;
     public static final int STANDARD_BIDDING_MS = 120_000;
 
@@ -46,6 +49,9 @@ public record Recipe(
         if (!(unopenablePercent >= 0 && unopenablePercent <= 100)) {
             throw new IllegalArgumentException("from 0 to 100 percent of the bids can be unopenable");
         }
+        if (latePercent != null && !(latePercent >= 0 && latePercent <= 50)) {
+            throw new IllegalArgumentException("from 0 to 50 percent of the rows can be late");
+        }
     }
 
     public Recipe(
@@ -57,7 +63,7 @@ public record Recipe(
             int flood,
             double amendPercent,
             double unopenablePercent) {
-        this(scale, seed, biddingMs, steady, burst, flood, amendPercent, unopenablePercent, null);
+        this(scale, seed, biddingMs, steady, burst, flood, amendPercent, unopenablePercent, null, null);
     }
 
     public static Recipe standard(double scale, long seed) {

@@ -92,6 +92,13 @@ public final class StandardDay implements Workload.Bids {
         return recipe.steady() ? elapsed : standardBidsBy(120 * elapsed) / standardBidsBy(120);
     }
 
+    /** How many of the late bids are due by a moment. Those that a recipe asks for fall to a ninth with each second. */
+    private long lateBy(int atMs, int late) {
+        return recipe.latePercent() == null
+                ? (long) late * atMs / LATE_MS
+                : Math.round(late * (1 - StrictMath.pow(9, -atMs / 1e3)) / (1 - StrictMath.pow(9, -LATE_MS / 1e3)));
+    }
+
     private static double standardBidsBy(double second) {
         return 10_000 * second + 47_200 * 6.2 * StrictMath.exp((second - 120) / 6.2);
     }
@@ -107,7 +114,8 @@ public final class StandardDay implements Workload.Bids {
         }
 
         void run() {
-            int late = (int) (recipe.bids() * LATE_SHARE);
+            Double latePercent = recipe.latePercent();
+            int late = (int) (recipe.bids() * (latePercent == null ? LATE_SHARE : latePercent / 100));
             int burstCount = recipe.steady() ? 0 : (int) (STANDARD_BURSTS * Math.max(1, recipe.scale()));
             int burstSize = burstCount == 0 ? 0 : (int) (recipe.bids() * BURST_SHARE / burstCount);
             int[] burstsAtMs = random.ints(burstCount, -recipe.biddingMs() * 3 / 4, -recipe.biddingMs() / 100)
@@ -117,8 +125,7 @@ public final class StandardDay implements Workload.Bids {
             int nextBurst = 0;
             long sent = 0;
             for (int atMs = -recipe.biddingMs(); atMs < LATE_MS; atMs++) {
-                long due =
-                        atMs < 0 ? Math.round(timely * dueBy(atMs + 1)) : timely + (long) late * (atMs + 1) / LATE_MS;
+                long due = atMs < 0 ? Math.round(timely * dueBy(atMs + 1)) : timely + lateBy(atMs + 1, late);
                 for (; sent < due; sent++) {
                     anyRow(atMs, accounts.draw(random));
                 }

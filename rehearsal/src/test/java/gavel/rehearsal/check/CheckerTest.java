@@ -104,13 +104,13 @@ class CheckerTest {
     }
 
     @Test
-    void aBidMissedHalfASecondBeforeTheCloseCountsOnlyInTheNearerFigures() throws IOException {
+    void onADayWithFaultsABidIsTimelyHalfASecondBeforeTheClose() throws IOException {
         change("bids.csv", "-1500,bob", "-500,bob");
         change("history.csv", "8,#8,-1500000", "8,#8,-500000");
 
         Verdict verdict = verdict();
 
-        assertThat(verdict.missedBids()).isZero();
+        assertThat(verdict.missedBids()).isEqualTo(1);
         assertThat(verdict.missedBidsTo400Ms()).isEqualTo(1);
         assertThat(verdict.rushWaitTo400Ms()).isCloseTo(100, within(0.1));
     }

@@ -51,6 +51,17 @@ class WorkloadTest {
     }
 
     @Test
+    void theAskedShareIsLateAndMostlyInTheFirstSecond() {
+        Recipe recipe = new Recipe(0.02, 7, 20_000, false, 0, 0, 0, 0, null, 1.0);
+        List<BidRow> bids =
+                StandardDay.make(recipe, 21, 14, Scenario.CALM).bids().where(_ -> true);
+
+        assertThat(bids).hasSize(30_000);
+        assertThat(bids).filteredOn(bid -> bid.atMs() >= 0).hasSize(300);
+        assertThat(bids).filteredOn(bid -> bid.atMs() >= 1_000).hasSize(30);
+    }
+
+    @Test
     void theAskedShareIsUnopenable() {
         List<BidRow> bids = StandardDay.make(new Recipe(0.02, 7, 20_000, false, 0, 0, 0, 10), 21, 14, Scenario.CALM)
                 .bids()
