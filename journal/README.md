@@ -60,6 +60,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The write-ahead log](write-ahead-log.md) | a ring file of our own replaces RocksDB's log |
 | [Flat storage](flat-storage.md) | a rush's batches are written once, and leave the heap |
 | [Slabs](slabs.md) | the collector never copies a day's rows and entries |
+| [One table of entries](one-table.md) | a slot, a key and a line are each looked up once |
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |
 | [Archiving on a running validator](live-archiving.md) | the process lends its store to the command |
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |

@@ -227,3 +227,9 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 ## A bid is timely at 400 ms on a day with faults
 
 `CheckerTest.aBidMissedHalfASecondBeforeTheCloseCountsOnlyInTheNearerFigures` pinned the old margin of 1 s. It now expects that bid to count as missed, which is stricter.
+
+## With the one table of entries
+
+| test | change | why |
+| --- | --- | --- |
+| `IdleTablesTest.noWriteIsLostWhileAnotherThreadMovesThePages` | replaced by `aTableThatAnotherThreadMayBeWritingKeepsItsPagesUntilItIsAtRest` | pages no longer move beside a write, so the test now checks that they do not |

@@ -11,3 +11,5 @@
 **Cost.** One uncontended lock for each word that is written, on the bid path and in the tally.
 
 **Test.** `IdleTablesTest`.
+
+**Later.** The lock went again: [a table's owner now says when it is at rest](../one-table.md), and only then do its pages move.

@@ -132,7 +132,10 @@ public final class Lanes {
         this.inheritance = new Inheritance(self, replica, repair);
         long salt = self.host().random().nextLong();
         BookLock lock = new BookLock(self.host());
-        PagedRows.Overflow space = self.heapSpace().of(replica.auction());
+        PagedRows.Overflow space = self.heapSpace().of(replica.auction(), () -> {
+            lock.takeForTheCore();
+            return true;
+        });
         SlotIndex index = new SlotIndex(salt, space);
         Book lines = new Book(
                 index,

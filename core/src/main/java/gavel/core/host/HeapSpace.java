@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -77,19 +78,29 @@ public final class HeapSpace {
         }
     }
 
+    /** @param isAtRest see {@link #of(Digest, BooleanSupplier)} */
+    private record Movable(WeakReference<PagedRows> rows, BooleanSupplier isAtRest) {}
+
     /** What one auction's tables take. They may go on counting here after it has been forgotten, to no effect. */
-    private final class Tables implements PagedRows.Overflow {
-        final AtomicLong bytes = new AtomicLong();
-        final Queue<WeakReference<PagedRows>> all = new ConcurrentLinkedQueue<>();
+    private record Tables(AtomicLong bytes, Queue<Movable> all) {}
+
+    private final class Space implements PagedRows.Overflow {
+        private final Tables tables;
+        private final BooleanSupplier isAtRest;
+
+        Space(Tables tables, BooleanSupplier isAtRest) {
+            this.tables = tables;
+            this.isAtRest = isAtRest;
+        }
 
         @Override
         public void track(PagedRows rows) {
-            all.add(new WeakReference<>(rows));
+            tables.all.add(new Movable(new WeakReference<>(rows), isAtRest));
         }
 
         @Override
         public void count(long more) {
-            bytes.addAndGet(more);
+            tables.bytes.addAndGet(more);
         }
 
         @Override
@@ -132,9 +143,20 @@ public final class HeapSpace {
         return Math.min(WORKING_BYTES, heapBytes / 2);
     }
 
-    /** For the tables of an auction that is in memory, until it is {@linkplain #forget forgotten}. */
+    /** For an auction's tables that only the core's thread writes, until it is {@linkplain #forget forgotten}. */
     public PagedRows.Overflow of(Digest auction) {
-        return byAuction.computeIfAbsent(auction, _ -> new Tables());
+        return of(auction, () -> true);
+    }
+
+    /**
+     * The same for tables that other threads write.
+     *
+     * @param isAtRest asked on the core's thread, which would move their pages: whether none will until this event has ended
+     */
+    public PagedRows.Overflow of(Digest auction, BooleanSupplier isAtRest) {
+        return new Space(
+                byAuction.computeIfAbsent(auction, _ -> new Tables(new AtomicLong(), new ConcurrentLinkedQueue<>())),
+                isAtRest);
     }
 
     /** For one who keeps such tables outside the core, and must let go of them too. */
@@ -242,9 +264,9 @@ public final class HeapSpace {
     private void moveIdleRows() {
         int left = IDLE_PAGES_AT_ONCE;
         for (Tables tables : byAuction.values()) {
-            for (WeakReference<PagedRows> table : tables.all) {
-                PagedRows rows = table.get();
-                left -= rows == null ? 0 : rows.moveOut(left);
+            for (Movable table : tables.all) {
+                PagedRows rows = table.rows().get();
+                left -= rows != null && table.isAtRest().getAsBoolean() ? rows.moveOut(left) : 0;
             }
         }
     }

@@ -48,7 +48,7 @@ final class HeadFinder {
         this.table = new HeadTable(
                 auction.barredIn(self.shard()),
                 self.host().random().nextLong(),
-                self.heapSpace().of(auction.id()));
+                self.heapSpace().of(auction.id(), () -> !filing));
         this.filedAtNs = self.host().monotonicNs();
         this.knownBars = barCount();
     }

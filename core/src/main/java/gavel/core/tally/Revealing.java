@@ -68,7 +68,7 @@ final class Revealing {
         this.lanes = lanes;
         this.opened = opened;
         this.then = then;
-        this.space = self.heapSpace().of(auction.id());
+        this.space = self.heapSpace().of(auction.id(), () -> register != null);
         this.register = emptyRegister();
     }
 

@@ -7,8 +7,6 @@ import gavel.core.bidding.Batches;
 import gavel.core.lane.ShardLimits;
 import gavel.protocol.bid.PagedRows;
 import gavel.wire.Digest;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A full heap refuses bids, so it must not be full while the lanes have room. */
@@ -37,22 +35,22 @@ class IdleTablesTest {
     }
 
     @Test
-    void noWriteIsLostWhileAnotherThreadMovesThePages() {
-        int count = 4_096;
-        for (int round = 0; round < 200; round++) {
-            PagedRows rows = new PagedRows(WORDS_PER_ENTRY, PagedRows.Overflow.NONE);
-            rows.growTo(count - 1);
-            CompletableFuture<Integer> moving = CompletableFuture.supplyAsync(() -> rows.moveOut(count));
-            long passes = 0;
-            for (; !moving.isDone(); passes++) {
-                IntStream.range(0, count).forEach(row -> rows.set(row, 0, rows.get(row, 0) + 1));
-            }
+    void aTableThatAnotherThreadMayBeWritingKeepsItsPagesUntilItIsAtRest() {
+        ManualHost host = new ManualHost();
+        HeapSpace space = new HeapSpace(host);
+        boolean[] isAtRest = {false};
+        PagedRows rows = new PagedRows(WORDS_PER_ENTRY, space.of(Digest.ZERO, () -> isAtRest[0]));
+        rows.growTo(4_095);
+        rows.set(7, 3, 42);
+        long bytes = space.tableBytes();
+        host.heapBytes = 0;
 
-            assertThat(moving.join()).isPositive();
-            assertThat(IntStream.range(0, count)
-                            .mapToLong(row -> rows.get(row, 0))
-                            .distinct())
-                    .containsExactly(passes);
-        }
+        space.apportion(0, 0, 0);
+        assertThat(space.tableBytes()).isEqualTo(bytes).isPositive();
+
+        isAtRest[0] = true;
+        space.apportion(0, 0, 0);
+        assertThat(space.tableBytes()).isZero();
+        assertThat(rows.get(7, 3)).isEqualTo(42);
     }
 }

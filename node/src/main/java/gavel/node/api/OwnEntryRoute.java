@@ -176,7 +176,7 @@ final class OwnEntryRoute {
         List<Digest> unsettled =
                 backend.ledger().unsettled().stream().map(Auction::id).toList();
         List<Held> news = backend.validator().heldBatches(asked.auction(), asked.indexed());
-        PagedRows.Overflow space = self.heapSpace().of(asked.auction());
+        PagedRows.Overflow space = self.heapSpace().of(asked.auction(), () -> false);
         liveThread.run(request, asked.bytes(), () -> {
             // Indexing serves every account, so it is charged to none.
             EntryIndex index = liveIndex(asked, unsettled, news, space);

@@ -6,7 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
-/** Millions of rows of a few longs each, in pages that leave the heap when it is full. For one thread at a time, though any other may {@link #moveOut} pages meanwhile. */
+/** Millions of rows of a few longs each, in pages that leave the heap when it is full. Reads may run beside each other and beside {@link #moveOut}, but nothing beside a write. */
 public final class PagedRows {
     /** Counts what tables take of the heap, and has room for the pages that do not fit. For any thread. */
     public interface Overflow {
@@ -41,6 +41,11 @@ public final class PagedRows {
     private final Overflow overflow;
     private final Slabs slabs;
     private LongBuffer[] pages = {};
+
+    /** By page, while it is on the heap: its slab, and where it begins there. An array is several times as quick as a buffer. */
+    private long[][] slabOf = {};
+
+    private int[] startOf = {};
     private int pageCount;
 
     /** The pages before this one are in the overflow. */
@@ -61,20 +66,26 @@ public final class PagedRows {
     }
 
     public long get(int row, int column) {
-        return pageOf(row).get(offset(row) + column);
+        long[] slab = slabOf[row >> PAGE_BITS];
+        return slab == null ? pageOf(row).get(offset(row) + column) : slab[start(row) + column];
     }
 
-    /** The lock keeps a write from going to a page that has just been copied. A read of such a page is still right. */
-    public synchronized void set(int row, int column, long value) {
-        pageOf(row).put(offset(row) + column, value);
+    public void set(int row, int column, long value) {
+        long[] slab = slabOf[row >> PAGE_BITS];
+        if (slab == null) {
+            pageOf(row).put(offset(row) + column, value);
+        } else {
+            slab[start(row) + column] = value;
+        }
     }
 
     /** Moves up to so many of the oldest pages off the heap, and returns how many it did. */
     @SuppressWarnings("ReferenceEquality") // It is the same slab or another.
-    public synchronized int moveOut(int most) {
+    public int moveOut(int most) {
         int moved = 0;
         for (; moved < most && firstOnHeap < pageCount; moved++) {
             LongBuffer page = pages[firstOnHeap];
+            slabOf[firstOnHeap] = null;
             PAGE.setRelease(
                     pages, firstOnHeap++, overflow.allocate(page.capacity()).put(page));
             if (firstOnHeap == pageCount || pages[firstOnHeap].array() != page.array()) {
@@ -86,25 +97,34 @@ public final class PagedRows {
 
     /** A row's first four columns. */
     Digest digest(int row) {
-        LongBuffer page = pageOf(row);
-        int at = offset(row);
-        return new Digest(page.get(at), page.get(at + 1), page.get(at + 2), page.get(at + 3));
+        return new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
     }
 
-    private synchronized void addPage() {
-        pages = pageCount < pages.length ? pages : Arrays.copyOf(pages, 2 * pageCount + 1);
+    private void addPage() {
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+            slabOf = Arrays.copyOf(slabOf, pages.length);
+            startOf = Arrays.copyOf(startOf, pages.length);
+        }
         int toMove = overflow.pagesToMove();
         if (toMove > 0 && firstOnHeap == pageCount) {
             pages[pageCount++] = overflow.allocate(columns << PAGE_BITS);
             firstOnHeap++;
             return;
         }
-        pages[pageCount++] = slabs.take(columns << PAGE_BITS);
+        LongBuffer page = slabs.take(columns << PAGE_BITS);
+        slabOf[pageCount] = page.array();
+        startOf[pageCount] = page.arrayOffset();
+        pages[pageCount++] = page;
         moveOut(toMove);
     }
 
     private LongBuffer pageOf(int row) {
         return (LongBuffer) PAGE.getAcquire(pages, row >> PAGE_BITS);
+    }
+
+    private int start(int row) {
+        return startOf[row >> PAGE_BITS] + offset(row);
     }
 
     private int offset(int row) {
