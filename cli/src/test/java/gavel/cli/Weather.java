@@ -94,6 +94,9 @@ final class Weather implements SocketWatcher {
     /** How often a validator has been asked for receipts. */
     final AtomicInteger lookUps = new AtomicInteger();
 
+    /** The paths of the requests that have come. */
+    final Queue<String> asked = new ConcurrentLinkedQueue<>();
+
     /** The revisions for which a read has made a search of its own. */
     final Set<String> setsAskedFor = ConcurrentHashMap.newKeySet();
 
@@ -120,6 +123,7 @@ final class Weather implements SocketWatcher {
     boolean lets(int validator, Incoming request) {
         Optional<Consumer<List<Held>>> work = holder;
         String address = request.address();
+        asked.add(address);
         if (address.contains("&set=")) {
             setsAskedFor.add(address.replaceAll(".*&set=([0-9]+).*", "$1"));
         }

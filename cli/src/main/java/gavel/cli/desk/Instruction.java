@@ -18,9 +18,6 @@ import java.util.function.Supplier;
  * Thread-safe.
  */
 final class Instruction implements Caller {
-    /** A try in an outage usually takes far longer by itself. */
-    private static final Duration PAUSE = Duration.ofMillis(500);
-
     /** No instruction takes so long to be read while validators answer. */
     private static final Duration USUAL = Duration.ofSeconds(2);
 
@@ -131,21 +128,16 @@ final class Instruction implements Caller {
     /** Waits for the earlier instructions' turns, and then tries until a quorum has been read. No try begins after the patience. */
     <T> T persist(CompletableFuture<?> earlier, Duration patience, Supplier<T> attempt) {
         var _ = CompletableFuture.anyOf(earlier, answer).join();
-        while (isWaiting()) {
-            try {
-                return attempt.get();
-            } catch (NotSent e) {
-                if (!isWaiting() || came.until(Moment.now()).compareTo(patience) > 0 || !callerIsThere.getAsBoolean()) {
-                    throw e;
-                }
-                var _ = turn.copy()
-                        .completeOnTimeout(false, PAUSE.toMillis(), TimeUnit.MILLISECONDS)
-                        .join();
-            }
-        }
-        // Whoever dropped it gives the answer.
-        var _ = answer.join();
-        throw new CancellationException();
+        return NotSent.retrying(
+                _ -> isWaiting() && came.until(Moment.now()).compareTo(patience) <= 0 && callerIsThere.getAsBoolean(),
+                () -> {
+                    if (isWaiting()) {
+                        return attempt.get();
+                    }
+                    // Whoever dropped it gives the answer.
+                    var _ = answer.join();
+                    throw new CancellationException();
+                });
     }
 
     private synchronized boolean leave(State next) {

@@ -40,6 +40,7 @@ public final class ClusterClock {
 
     private final Client client;
     private final Cluster cluster;
+    private final CarriedTime carried = new CarriedTime();
     private volatile Optional<ClockReading> latest = Optional.empty();
     private volatile List<ClockReading> recent = List.of();
 
@@ -58,6 +59,11 @@ public final class ClusterClock {
             }
             return checkedNs();
         });
+    }
+
+    /** Every reading of a quorum feeds it, and so may a receipt. */
+    public CarriedTime carried() {
+        return carried;
     }
 
     /** The last few readings of a quorum. */
@@ -126,6 +132,7 @@ public final class ClusterClock {
         ClockReading reading = new ClockReading(samples, cluster.overlap(), began, ofQuorum());
         latest = Optional.of(reading);
         if (samples.size() >= cluster.quorum()) {
+            carried.hear(reading.leastNs(Moment.now()), began);
             recent = Stream.concat(Stream.of(reading), recent.stream())
                     .limit(KEPT)
                     .toList();

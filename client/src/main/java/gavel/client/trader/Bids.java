@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -85,6 +86,34 @@ public final class Bids {
                 auction.sweptBooks.letGo();
             }
         }
+    }
+
+    /**
+     * A direct instruction: it sets and withdraws lines whatever they hold, in one request and with no read. It does not block, and any
+     * number may be on their way. Of two for one line, the one that was given later stands. Funds and slips are judged by the folder.
+     * It fails as {@link #send} throws, and then nothing was stored or sent.
+     */
+    public CompletableFuture<Saved> put(List<Put> rows, Consent consent) {
+        return auction.direct.give(new Request.Puts(List.copyOf(rows)), consent, Futures.PATIENCE);
+    }
+
+    /** The same for a whole book, as {@link #set} takes it. Its rows take one round trip, and its commit another. */
+    public CompletableFuture<Saved> putBook(List<Wish> book, Consent consent) {
+        return auction.direct.give(new Request.Book(List.copyOf(book)), consent, Futures.PATIENCE);
+    }
+
+    /** Either of them for another program. It makes one try, so that the caller decides how long to wait. */
+    public CompletableFuture<Saved> put(Request request, Consent consent, Caller caller) {
+        if (!(request instanceof Request.Puts || request instanceof Request.Book)
+                || consent.shown().isPresent()) {
+            throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
+        }
+        return auction.direct.give(request, consent, caller, Duration.ZERO);
+    }
+
+    /** What the trader has to put right, as far as the folder knows: a cancellation, a bar or overspending. It asks nothing. */
+    public List<String> alerts() {
+        return auction.look(auction::alerts);
     }
 
     public Outcome place(List<Wish> wishes, Consent consent, Progress progress) {

@@ -101,15 +101,8 @@ final class Booking {
             Optional<Ask> ask = Optional.of(wish.ask());
             stage(line, ask, deposit, row.mark(), wish.reference());
             steps.put(row.index(), () -> {
-                boolean isKept = line.firm()
-                        .filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit))
-                        .isPresent();
-                Action action = isKept ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
-                Optional<Word> from = action == Action.PLACE ? Optional.empty() : line.shown();
-                List<Slip> slips =
-                        isKept ? List.of() : planner.slips(wish, deposit).toList();
-                Step step = Step.on(line, action, from, wish.reference(), ask, deposit, slips);
-                return !isKept && mayHaveMoved && hasMoved(row) ? step.rankingAnew() : step;
+                Step step = planner.stepSetting(line, wish, deposit);
+                return step.action() != Action.KEEP && mayHaveMoved && hasMoved(row) ? step.rankingAnew() : step;
             });
         });
     }

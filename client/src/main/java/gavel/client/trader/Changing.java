@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** Plans replacements and withdrawals. Each is sealed even if it changes nothing, to override what may be on its way. */
+/** Plans replacements, withdrawals and direct rows. Each is sealed even if it changes nothing, to override what may be on its way. */
 final class Changing {
     private static final String NAMED_TWICE = "another row names the same bid";
 
@@ -47,6 +47,32 @@ final class Changing {
 
     void withdraw(List<BidName> names) {
         names.forEach(given -> clear(given).ifPresent(this::withdraw));
+    }
+
+    void put(List<Put> rows) {
+        List<Wish> wishes = rows.stream()
+                .flatMap(row -> row instanceof Put.Bid(Wish wish) ? Stream.of(wish) : Stream.empty())
+                .toList();
+        Map<Integer, Rows.Row> bids = new HashMap<>();
+        Rows.of(planner, wishes).values().forEach(lot -> lot.forEach(row -> bids.put(row.index(), row)));
+        int index = 0;
+        for (Put row : rows) {
+            switch (row) {
+                case Put.Bid _ -> Optional.ofNullable(bids.get(index++)).ifPresent(this::put);
+                case Put.Withdrawal(BidName name) -> withdraw(name);
+            }
+        }
+    }
+
+    private void put(Rows.Row row) {
+        Wish wish = row.wish();
+        if (claim(new BidName("", wish.lot(), "", row.id().line().toString(), wish.row()), row.id())) {
+            planner.depositFor(wish).ifPresent(deposit -> {
+                LineView line = view.line(row.id());
+                planner.say(line, Optional.of(wish.ask()), deposit, row.mark(), wish.reference());
+                planner.add(planner.stepSetting(line, wish, deposit));
+            });
+        }
     }
 
     private Optional<BidName> clear(BidName given) {

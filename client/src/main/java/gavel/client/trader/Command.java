@@ -9,12 +9,15 @@ import gavel.client.trader.Survey.Reading;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Stage;
+import gavel.wire.Digest;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +48,14 @@ final class Command {
      * @param sealed those that it made
      * @param commit present if they are a set
      */
-    record Stored(Planner.Planned planned, Timing timing, List<Word> sealed, Optional<Entries> commit) {}
+    record Stored(Planner.Planned planned, Timing timing, List<Word> sealed, Optional<Entries> commit) {
+        List<Digest> slots(OwnAuction auction) {
+            return Stream.concat(
+                            sealed.stream().map(word -> word.slot),
+                            commit.map(it -> it.slot(auction.id, auction.trader.shard, 0)).stream())
+                    .toList();
+        }
+    }
 
     private final OwnAuction auction;
     private final Request request;
@@ -61,11 +71,11 @@ final class Command {
         prepare();
         CompletableFuture<Reading> read = auction.survey.start(Depth.WHOLE);
         Reading reading = auction.canPlanByTheFolder() ? Survey.await(read, PREVIEW) : Survey.await(read);
-        requireOpen();
+        requireOpen(auction.info());
         if (reading.refusal().isPresent() || !auction.canPlanByTheFolder()) {
-            require(reading);
+            require(auction, reading);
         }
-        Planner.Planned planned = auction.trader.stores.look(() -> plan(reading, Timing.ofPreview()));
+        Planner.Planned planned = auction.trader.stores.look(() -> plan(reading, Timing.ofPreview(), BigInteger.ZERO));
         var _ = auction.trader.stores.flush();
         return new Plan(planned.steps(), planned.mistakes(), reading.doubt(), planned.exposure());
     }
@@ -73,7 +83,7 @@ final class Command {
     Outcome send(Caller caller, Progress progress, Duration patience) {
         prepare();
         Reading reading = isDirect() ? readIfQuick(caller) : readWhole();
-        require(reading);
+        require(auction, reading);
         if (request instanceof Request.Again) {
             requireCancellations();
         }
@@ -97,10 +107,7 @@ final class Command {
             throw stopped(caller, stored);
         }
         try {
-            caller.stored(Stream.concat(
-                            stored.sealed().stream().map(word -> word.slot),
-                            stored.commit().map(commit -> commit.slot(auction.id, auction.trader.shard, 0)).stream())
-                    .toList());
+            caller.stored(stored.slots(auction));
             return new Delivery(auction, request, stored, progress, patience).deliver();
         } catch (BookNotSet e) {
             throw e;
@@ -110,19 +117,17 @@ final class Command {
     }
 
     private void prepare() {
-        requireOpen();
+        requireOpen(auction.info());
         if (request instanceof Request.Place(List<Wish> wishes)) {
             auction.expect(wishes);
         }
     }
 
     private boolean isDirect() {
-        try {
-            return (request instanceof Request.Book || request instanceof Request.Withdraw)
-                    && Planner.isDirect(request, auction.terms(), consent);
-        } catch (ClusterException e) {
-            throw notSent(e);
-        }
+        return !(request instanceof Request.Place
+                        || request instanceof Request.Replace
+                        || request instanceof Request.Again)
+                && Planner.isDirect(request, orNotSent(auction::terms), consent);
     }
 
     private Reading readWhole() {
@@ -175,36 +180,39 @@ final class Command {
                 .join();
     }
 
-    /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
     private Stored store(Caller caller, Reading reading, List<TimeBounds> times) {
         auction.sender.collect();
-        return auction.store.write(() -> {
-            Timing timing = timing(caller, reading, times);
-            Unsealed unsealed = auction.store.unsealed(auction);
-            // Only a change keeps to the lots that it names.
-            if (!isChange()) {
-                unsealed.seal();
-            }
-            Planner.Planned planned = plan(reading, timing);
-            if (!unsealed.isApartFrom(planned)) {
-                unsealed.seal();
-                planned = plan(reading, timing);
-            }
-            List<Draft> drafts = planned.isClean() ? planned.drafts() : List.of();
-            if (planned.together() && !drafts.isEmpty()) {
-                Sealing.Book book = auction.trader
-                        .sealing(auction.id)
-                        .sealBook(drafts, auction.key(), auction.terms(), auction.trader.writeOnly);
-                List<Word> members =
-                        book.members().stream().map(auction.store::add).toList();
-                return new Stored(planned, timing, members, Optional.of(book.commit()));
-            }
-            List<Word> sealed = unsealed.add(drafts);
-            if (!isChange() || planned.spends()) {
-                unsealed.seal();
-            }
-            return new Stored(planned, timing, sealed, Optional.empty());
-        });
+        return auction.store.write(() -> storeInTurn(reading, timing(caller, reading, times)));
+    }
+
+    /** Planning and storing are one turn, or two commands in one folder could each spend the same funds. */
+    Stored storeInTurn(Reading reading, Timing timing) {
+        Unsealed unsealed = auction.store.unsealed(auction);
+        boolean isPut = request instanceof Request.Puts;
+        // Only these keep to the lots that they name.
+        boolean isNarrow = isPut || isChange();
+        if (!isNarrow) {
+            unsealed.seal();
+        }
+        Planner.Planned planned = plan(reading, timing, unsealed.riseCents());
+        if (!unsealed.isApartFrom(planned, isPut && !auction.terms().hasLimit())) {
+            unsealed.seal();
+            planned = plan(reading, timing, BigInteger.ZERO);
+        }
+        if (!planned.isClean()) {
+            return new Stored(planned, timing, List.of(), Optional.empty());
+        } else if (planned.together() && !planned.drafts().isEmpty()) {
+            Sealing.Book book = auction.trader
+                    .sealing(auction.id)
+                    .sealBook(planned.drafts(), auction.key(), auction.terms(), auction.trader.writeOnly);
+            List<Word> members = book.members().stream().map(auction.store::add).toList();
+            return new Stored(planned, timing, members, Optional.of(book.commit()));
+        }
+        List<Word> sealed = unsealed.add(planned);
+        if (!isNarrow) {
+            unsealed.seal();
+        }
+        return new Stored(planned, timing, sealed, Optional.empty());
     }
 
     private Timing timing(Caller caller, Reading reading, List<TimeBounds> times) {
@@ -212,13 +220,13 @@ final class Command {
     }
 
     /** A name that finds no bid may be that of an earlier book's. */
-    private Planner.Planned plan(Reading reading, Timing timing) {
-        Planner.Planned planned = Planner.plan(auction.setting(reading, timing), request, consent);
+    private Planner.Planned plan(Reading reading, Timing timing, BigInteger unsealedCents) {
+        Planner.Planned planned = Planner.plan(auction.setting(reading, timing, unsealedCents), request, consent);
         boolean missed = isChange()
                 && timing.read()
                 && (!planned.isClean()
                         || planned.steps().stream().anyMatch(step -> step.from().isEmpty()));
-        return missed && auction.recall() ? plan(reading, timing) : planned;
+        return missed && auction.recall() ? plan(reading, timing, unsealedCents) : planned;
     }
 
     private boolean isChange() {
@@ -229,12 +237,13 @@ final class Command {
      * Funds that the folder takes for held may be free by now. The request stops all the same, since sending it only now would show
      * validators that its amounts pass a bound.
      */
-    private RuntimeException stopped(Caller caller, Stored stored) {
+    RuntimeException stopped(Caller caller, Stored stored) {
         Planner.Planned planned = stored.planned();
         if (!stored.timing().read() && planned.lacksOnlyFunds()) {
             Reading reading = readWhole();
-            require(reading);
-            planned = auction.trader.stores.look(() -> plan(reading, timing(caller, reading, times())));
+            require(auction, reading);
+            planned =
+                    auction.trader.stores.look(() -> plan(reading, timing(caller, reading, times()), BigInteger.ZERO));
         }
         var _ = auction.trader.stores.flush();
         return planned.isClean()
@@ -261,51 +270,58 @@ final class Command {
 
     /** Seven liars could pass off a settled auction as a cancelled listing, and the copies would then carry its public amounts. */
     private void requireCancellations() {
-        try {
-            var _ = Futures.await(Futures.all(auction.trader.catalogue.lineage(auction.id).stream()
-                    .filter(listing -> !listing.id().equals(auction.id))
-                    .map(auction.trader.client.reader()::cancellation)
-                    .toList()));
-        } catch (ClusterException e) {
-            throw notSent(e);
-        }
+        var _ = orNotSent(() -> Futures.await(Futures.all(auction.trader.catalogue.lineage(auction.id).stream()
+                .filter(listing -> !listing.id().equals(auction.id))
+                .map(auction.trader.client.reader()::cancellation)
+                .toList())));
     }
 
-    private void require(Reading reading) {
-        requireOpen();
+    static void require(OwnAuction auction, Reading reading) {
+        AuctionInfo info = auction.info();
+        requireOpen(info);
         if (reading.shortfall().isPresent()) {
             var _ = auction.trader.stores.flush();
             throw notSent(reading.shortfall().get());
-        } else if (passedNs() >= auction.info().closeNs()) {
-            throw closed();
+        } else if (auction.trader.client.clock().passedNs().orElse(0) >= info.closeNs()) {
+            throw closed(info);
         } else if (auction.isOld()) {
-            throw refusal(auction.info().name() + " was listed before 4.0.0, and takes no more entries");
+            throw refusal(info.name() + " was listed before 4.0.0, and takes no more entries");
         }
     }
 
-    private void requireOpen() {
-        AuctionInfo info = auction.info();
+    static void requireOpen(AuctionInfo info) {
         if (info.stage() == Stage.CANCELLED) {
-            throw refusal(
-                    "%s was cancelled%s. If it is listed again, place or withdraw there what you want to change, and then run 'gavel bid again'"
-                            .formatted(
-                                    info.name(),
-                                    info.reason().map(reason -> ": " + reason).orElse("")));
+            throw refusal(cancelled(info));
         } else if (info.stage() != Stage.OPEN) {
-            throw closed();
+            throw closed(info);
         }
     }
 
-    private ClusterException closed() {
+    static String cancelled(AuctionInfo info) {
+        return "%s was cancelled%s. If it is listed again, place or withdraw there what you want to change, and then run 'gavel bid again'"
+                .formatted(
+                        info.name(), info.reason().map(reason -> ": " + reason).orElse(""));
+    }
+
+    static ClusterException closed(AuctionInfo info) {
         return new ClusterException(
-                true, auction.info().name() + " has closed. Bids given before may count: 'gavel bid list' shows them");
+                true, info.name() + " has closed. Bids given before may count: 'gavel bid list' shows them");
+    }
+
+    /** For what is asked of the cluster before anything is stored. */
+    static <T> T orNotSent(Supplier<T> question) {
+        try {
+            return question.get();
+        } catch (ClusterException e) {
+            throw notSent(e);
+        }
     }
 
     private static ClusterException notSent(ClusterException shortfall) {
         return shortfall.isRefusal() ? refusal(String.valueOf(shortfall.getMessage())) : new NotSent(shortfall);
     }
 
-    private static ClusterException refusal(String why) {
+    static ClusterException refusal(String why) {
         return new ClusterException(true, "nothing was sent or stored: " + why);
     }
 }

@@ -61,6 +61,10 @@ record Funds(Money funds, BigInteger heldCents, boolean holdsMore, List<Uncommit
                 books.stream().filter(it -> !it.listing().equals(listing)).toList());
     }
 
+    Funds holding(BigInteger moreCents) {
+        return new Funds(funds, heldCents.add(moreCents), holdsMore, books);
+    }
+
     Optional<Money> excess() {
         BigInteger over = freeCents().negate();
         return Optional.of(over).filter(cents -> cents.signum() > 0).map(Funds::capped);

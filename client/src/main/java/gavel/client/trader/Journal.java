@@ -138,7 +138,7 @@ final class Journal {
     /** Returns once they are on disk. If it throws, no later reader finds them. The caller must keep other writers out. */
     synchronized void store(List<? extends Fact> facts) {
         try {
-            append(facts, true);
+            append(facts, true, true);
         } catch (UncheckedIOException e) {
             throw nothingSent(path, e);
         }
@@ -155,11 +155,15 @@ final class Journal {
     }
 
     /** Writes what every thread has kept, and says why if it could not. It then tries again at the next call. */
-    synchronized Optional<String> flush() {
+    Optional<String> flush() {
+        return flush(true);
+    }
+
+    synchronized Optional<String> flush(boolean syncs) {
         Stream.generate(kept::poll).takeWhile(Objects::nonNull).forEach(unwritten::add);
         try {
             if (!unwritten.isEmpty()) {
-                append(unwritten, false);
+                append(unwritten, false, syncs);
                 unwritten.clear();
             }
             return Optional.empty();
@@ -173,14 +177,16 @@ final class Journal {
                 .formatted(path, Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
 
-    private void append(List<? extends Fact> facts, boolean alone) {
+    private void append(List<? extends Fact> facts, boolean alone, boolean syncs) {
         byte[] frame = frame(facts);
         create();
         try (FileOutputStream out = new FileOutputStream(path.toFile(), true)) {
             long before = Files.size(path);
             try {
                 out.write(frame);
-                out.getFD().sync();
+                if (syncs) {
+                    out.getFD().sync();
+                }
             } catch (IOException e) {
                 if (alone) {
                     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {

@@ -3,6 +3,10 @@ package gavel.client.trader;
 import gavel.client.ClusterException;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +18,7 @@ import java.util.function.Function;
 final class Keys {
     private final AccountFolder folder;
     private volatile List<SigningKey> keys = List.of();
+    private volatile FileTime loaded = FileTime.fromMillis(0);
     private volatile Optional<VerifyingKey> working = Optional.empty();
 
     Keys(AccountFolder folder) {
@@ -22,7 +27,26 @@ final class Keys {
 
     /** Another process may have added one. */
     void reload() {
+        FileTime changed = changed();
         keys = folder.keys();
+        loaded = changed;
+    }
+
+    /** The same if the folder's list of files has changed, which is far cheaper to tell. Returns whether it has another key. */
+    boolean reloadIfChanged() {
+        int before = keys.size();
+        if (!changed().equals(loaded)) {
+            reload();
+        }
+        return before > 0 && keys.size() != before;
+    }
+
+    private FileTime changed() {
+        try {
+            return Files.getLastModifiedTime(folder.path());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The one that last worked, and then the newest first: the exchange may not have changed to that yet. */

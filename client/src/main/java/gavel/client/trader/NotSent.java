@@ -2,6 +2,7 @@ package gavel.client.trader;
 
 import gavel.client.ClusterException;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** No quorum gave the time, or what the request had to read. Nothing was stored, so nothing sends it later. It may be tried again. */
@@ -17,24 +18,26 @@ public final class NotSent extends ClusterException {
 
     /** Tries until the work ends in any other way than this, or the patience is up. */
     public static <T> T retrying(Duration patience, Supplier<T> once) {
-        long endNs = System.nanoTime() + patience.toNanos();
+        long endNs = System.nanoTime() + patience.minus(BETWEEN_TRIES).toNanos();
+        return retrying(_ -> System.nanoTime() - endNs <= 0, once);
+    }
+
+    /** @param goesOn is asked after each try. It gets the first failure, which says best what is wrong */
+    public static <T> T retrying(Predicate<NotSent> goesOn, Supplier<T> once) {
         try {
             return once.get();
         } catch (NotSent first) {
-            return tryAgain(once, first, endNs);
+            return tryAgain(goesOn, once, first);
         }
     }
 
-    private static <T> T tryAgain(Supplier<T> once, NotSent first, long endNs) {
-        while (true) {
+    private static <T> T tryAgain(Predicate<NotSent> goesOn, Supplier<T> once, NotSent first) {
+        while (goesOn.test(first)) {
             try {
                 Thread.sleep(BETWEEN_TRIES);
-                if (System.nanoTime() - endNs > 0) {
-                    break;
-                }
                 return once.get();
             } catch (NotSent _) {
-                // The first says best what is wrong, since this one may only have been interrupted.
+                // This one may only have been interrupted.
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
                 break;

@@ -8,7 +8,9 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.KeySecrets;
 import gavel.protocol.bid.Line;
+import gavel.protocol.ledger.Stage;
 import gavel.wire.Digest;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,7 @@ final class OwnAuction {
     final Sender sender;
     final Survey survey;
 
+    final Direct direct = new Direct(this);
     final SweptBooks sweptBooks = new SweptBooks(this);
 
     /** Thousands of callers may ask at once, and need not take turns for it. */
@@ -121,6 +124,11 @@ final class OwnAuction {
         return terms.orElseThrow();
     }
 
+    /** As the folder last heard. */
+    boolean isAdmitted() {
+        return admission().isPresent();
+    }
+
     /** Whether it was listed before 4.0.0. */
     boolean isOld() {
         return trader.stores.look(() -> store.words().isOld());
@@ -145,14 +153,15 @@ final class OwnAuction {
                         info().name() + " takes the key " + taken + ", which is not in the account's folder"));
     }
 
-    Setting setting(Survey.Reading reading, Timing timing) {
+    /** @param unsealedCents what drafts that are no words yet may need of the funds */
+    Setting setting(Survey.Reading reading, Timing timing, BigInteger unsealedCents) {
         View view = view();
         return new Setting(
                 view,
                 view.present().terms().orElseThrow(),
                 new KeySecrets(key(), id),
                 trader.catalogue.admitted().deposit(),
-                funds(reading, Optional.of(id)),
+                funds(reading, Optional.of(id)).holding(unsealedCents),
                 timing,
                 unreadEarlier(view),
                 unreadExposure());
@@ -191,6 +200,22 @@ final class OwnAuction {
         Optional<String> doubt =
                 reading.shortfall().filter(it -> !it.isRefusal()).map(ClusterException::getMessage);
         return new Caveats(doubt, excess, alerts, notes);
+    }
+
+    /** What the trader has to put right, by the folder and the last read. It costs the same however many bids there are. */
+    List<String> alerts(View view) {
+        Survey.Reading last = survey.last();
+        return Stream.of(
+                        Optional.of(view.auction())
+                                .filter(info -> info.stage() == Stage.CANCELLED)
+                                .map(Command::cancelled),
+                        last.refusal().map(ClusterException::getMessage),
+                        funds(last, Optional.empty())
+                                .excess()
+                                .filter(_ -> !view.auction().hasEnded())
+                                .map(view.present().hasLimit() ? Caveats::overexposure : Caveats::overdraft))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Present under a credit limit, until the auction ends, if the folder can read every amount. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +36,7 @@ final class Planner {
      * @param resends the entries of the rows that stand already
      * @param expected for some lots, the only lines beside the steps' that the trader expects to have a bid
      * @param together whether the drafts are one set
-     * @param spends whether they may need more of the funds
+     * @param riseCents how much more of the funds they may need
      * @param lacksOnlyFunds whether nothing else stops it
      * @param stepsIn the steps, given a view from after the sending. They differ only if the plan had no read
      */
@@ -47,7 +48,7 @@ final class Planner {
             List<Word> resends,
             Map<String, Set<Line>> expected,
             boolean together,
-            boolean spends,
+            BigInteger riseCents,
             boolean lacksOnlyFunds,
             Optional<Money> exposure,
             Function<View, List<Step>> stepsIn) {
@@ -68,7 +69,7 @@ final class Planner {
     private final List<Word> resends = new ArrayList<>();
     private final Map<String, Set<Line>> expected = new HashMap<>();
     private final Set<String> lotsChangedSince = new HashSet<>();
-    private boolean spends;
+    private BigInteger rise = BigInteger.ZERO;
     private boolean lacksOnlyFunds;
     private Optional<Money> exposure = Optional.empty();
 
@@ -93,7 +94,7 @@ final class Planner {
     static boolean isDirect(Request request, Terms terms, Consent consent) {
         return consent.shown().isEmpty()
                 && switch (request) {
-                    case Request.Book _ -> true;
+                    case Request.Book _, Request.Puts _ -> true;
                     case Request.Withdraw(List<BidName> names) ->
                         names.stream()
                                 .map(name ->
@@ -169,8 +170,15 @@ final class Planner {
                     "your bids on %s were changed while this waited, or too shortly before to tell: give it again if you still mean it"
                             .formatted(lot));
         }
-        return revisionAbove(
-                lines.stream().mapToLong(LineView::highestRevision).max().orElse(0));
+        // A book from this folder may still be on its way, with a date of the same millisecond.
+        LongStream books = view.present()
+                .sets()
+                .ownUncommitted()
+                .filter(member -> !mayBeLater(member))
+                .mapToLong(member -> member.precedence.revision());
+        return revisionAbove(LongStream.concat(lines.stream().mapToLong(LineView::highestRevision), books)
+                .max()
+                .orElse(0));
     }
 
     /** Only a thief would use the highest revision. A withdrawal still overrides it. */
@@ -200,12 +208,25 @@ final class Planner {
                 limits.telling(wish.lot(), wish.ask(), deposit, problem -> wish.mistake("deposit", problem)).stream());
     }
 
+    /** The step that sets a line to the row, whatever it holds. It changes nothing, so several threads may call it. */
+    Step stepSetting(LineView line, Wish wish, Money deposit) {
+        Optional<Ask> ask = Optional.of(wish.ask());
+        boolean isKept = line.firm()
+                .filter(firm -> firm.amount.equals(ask) && firm.deposit.equals(deposit))
+                .isPresent();
+        Action action = isKept ? Action.KEEP : line.possibleBid().isPresent() ? Action.REPLACE : Action.PLACE;
+        Optional<Word> from = action == Action.PLACE ? Optional.empty() : line.shown();
+        List<Slip> slips = isKept ? List.of() : slips(wish, deposit).toList();
+        return Step.on(line, action, from, wish.reference(), ask, deposit, slips);
+    }
+
     private void makeSteps() {
         switch (request) {
             case Request.Place(List<Wish> wishes) -> Placing.plan(this, wishes);
             case Request.Book(List<Wish> wishes) -> new Booking(this).plan(wishes);
             case Request.Replace(List<Repricing> repricings) -> new Changing(this).replace(repricings);
             case Request.Withdraw(List<BidName> names) -> new Changing(this).withdraw(names);
+            case Request.Puts(List<Put> rows) -> new Changing(this).put(rows);
             case Request.Again(List<BidName> without) -> new Carrying(this).again(without);
         }
     }
@@ -228,18 +249,17 @@ final class Planner {
         Holdings held = view.present().holdings();
         boolean isBook = request instanceof Request.Book;
         boolean hasLimit = setting.terms().hasLimit();
-        BigInteger rise = isBook
+        rise = isBook
                 ? held.centsOf(drafts.stream()
                                 .map(draft -> new Holdings.Stake(draft.id().lot(), draft.amount(), draft.deposit())))
                         .subtract(held.cents())
                 : held.rise(drafts, false);
-        spends = rise.signum() > 0;
         Funds funds = isBook ? setting.funds().forABookIn(view.present()) : setting.funds();
         Optional<String> lack = funds.lack(rise, hasLimit);
         lacksOnlyFunds = lack.isPresent() && mistakesByRow.isEmpty();
         lack.ifPresent(this::mistake);
         setting.unreadExposure()
-                .filter(_ -> spends)
+                .filter(_ -> rise.signum() > 0)
                 .map(why -> Slip.about(Slip.Kind.UNREAD, "exposure", why))
                 .ifPresent(slip -> steps.replaceAll(step -> step.amount().isPresent() ? step.with(slip) : step));
         if (hasLimit && (isBook || ids(drafts).containsAll(held.unknown()))) {
@@ -262,7 +282,7 @@ final class Planner {
                 resends,
                 expected,
                 request instanceof Request.Book,
-                spends,
+                rise,
                 lacksOnlyFunds && unallowed.isEmpty(),
                 exposure,
                 this::stepsIn);

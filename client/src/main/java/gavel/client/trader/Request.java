@@ -10,6 +10,9 @@ public sealed interface Request {
     /** Makes the account's bids equal to these, all or nothing. An empty book withdraws every bid. */
     record Book(List<Wish> wishes) implements Request {}
 
+    /** Sets and withdraws lines, whatever they hold. {@link Bids#put} sends it with no read. */
+    record Puts(List<Put> rows) implements Request {}
+
     record Replace(List<Repricing> repricings) implements Request {}
 
     record Withdraw(List<BidName> names) implements Request {}

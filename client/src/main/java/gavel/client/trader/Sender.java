@@ -85,6 +85,11 @@ final class Sender {
         collect();
     }
 
+    /** Sends as {@link #send} does, and completes once each has an answer for {@link #collect}. */
+    CompletableFuture<Void> sendUnawaited(List<Word> words) {
+        return CompletableFuture.allOf(stores.look(() -> start(words)).toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Waits in the same way for such words that other callers have sent. */
     void awaitOthers(Predicate<Word> such, Duration patience) {
         await(

@@ -51,6 +51,13 @@ final class Sets {
                         && members.stream().noneMatch(Word::hasFailed));
     }
 
+    /** One member of each set that this folder sealed, and that has no commit. */
+    Stream<Word> ownUncommitted() {
+        return waiting.values().stream()
+                .filter(members -> !members.isEmpty() && members.getFirst().isOwn())
+                .map(List::getFirst);
+    }
+
     Collection<Word> commits() {
         return commits.values();
     }

@@ -144,6 +144,11 @@ final class Stores {
             cache.keep(fact);
         }
 
+        /** Puts what has been learnt in the cache, and does not wait for the disk. What a crash loses of it is asked for again. */
+        void keepLearnt() {
+            var _ = cache.flush(false);
+        }
+
         /** Reads what the {@link Shortcut} left out, if it left out anything. Only inside a look. */
         void recall() {
             if (words().lacksPast()) {

@@ -86,6 +86,10 @@ final class Timing {
         return read;
     }
 
+    long dateNs() {
+        return dateNs;
+    }
+
     Revision revision() {
         return Revision.at(dateNs);
     }

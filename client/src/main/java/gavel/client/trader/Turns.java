@@ -5,10 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -33,13 +30,7 @@ final class Turns {
     /** One at most for each calling thread. */
     private final BlockingQueue<Turn<?>> waiting = new LinkedBlockingQueue<>();
 
-    private final Executor thread = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("gavel-outbox").daemon().factory());
+    private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
 
     /** @param transaction runs what it is given. If it throws, every turn in it fails */
     Turns(Consumer<Runnable> transaction) {
@@ -49,14 +40,14 @@ final class Turns {
     <T> T take(Supplier<T> work) {
         Turn<T> turn = new Turn<>(work, new CompletableFuture<>());
         waiting.add(turn);
-        thread.execute(this::serve);
+        var _ = rounds.next();
         return Futures.join(turn.result());
     }
 
-    private void serve() {
+    private boolean serve() {
         List<Turn<?>> turns = new ArrayList<>();
         if (waiting.drainTo(turns) == 0) {
-            return;
+            return true;
         }
         List<Runnable> outcomes = new ArrayList<>();
         try {
@@ -65,5 +56,6 @@ final class Turns {
         } catch (RuntimeException | Error e) {
             turns.forEach(turn -> turn.result().completeExceptionally(e));
         }
+        return true;
     }
 }

@@ -86,7 +86,7 @@ final class Verdicts {
             case Request.Book _ -> besideBook().stream();
             case Request.Again _ -> stillWaiting().stream();
             case Request.Withdraw _ -> Stream.concat(neverBid(), besideSoleBids());
-            case Request.Place _, Request.Replace _ -> besideSoleBids();
+            case Request.Place _, Request.Replace _, Request.Puts _ -> besideSoleBids();
         };
         Optional<String> uncommitted =
                 view.uncommitted(lot -> planned.together() ? doubt.isEmpty() : lots.contains(lot));

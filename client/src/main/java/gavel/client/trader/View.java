@@ -51,6 +51,7 @@ final class View {
     private final Comparator<Word> order;
     private final References references;
     private final Map<String, Lot> lots = new ConcurrentHashMap<>();
+    private final Map<String, List<Word>> plainSweeps = new ConcurrentHashMap<>();
     private @Nullable Map<String, Map<Line, Word>> staged;
 
     /** The {@link #age} of the latest listing that a revocation or a suspension reached. It is above any, if none did. */
@@ -198,6 +199,11 @@ final class View {
 
     /** A line that has never been used has only the sweeps over it. */
     LineView line(LineId id) {
+        if (isPlain(id.lot()) && !lots.containsKey(id.lot())) {
+            // So that an instruction for one line costs the same however many its lot has.
+            List<Word> words = present().on(id.lot()).get(id.line());
+            return new LineView(this, id, words != null ? words : sweeps(id.lot()), List.of());
+        }
         Lot lot = lot(id.lot());
         LineView line = lot.lines().get(id.line());
         return line != null ? line : new LineView(this, id, lot.sweeps(), lot.earlierSweeps());
@@ -205,7 +211,9 @@ final class View {
 
     /** The present listing's latest sweeps over the lot, highest first. */
     List<Word> sweeps(String lot) {
-        return lot(lot).sweeps();
+        return isPlain(lot)
+                ? plainSweeps.computeIfAbsent(lot, _ -> latestSweeps(present().lines(), lot))
+                : lot(lot).sweeps();
     }
 
     /** What the lot's void words made of its lines. */
@@ -342,13 +350,19 @@ final class View {
                 .findFirst();
     }
 
+    /** Where nothing is left out the words are in order, so a line's past costs nothing until it is looked at. */
+    private boolean isWhole(String lot) {
+        return end == Long.MAX_VALUE && present().isAllUnder(key) && !present().isWithdrawn(lot);
+    }
+
+    /** Whether the lot's lines are just the present listing's. */
+    private boolean isPlain(String lot) {
+        return listings.size() == 1 && isWhole(lot);
+    }
+
     private Lot lot(String name) {
         return lots.computeIfAbsent(name, _ -> {
-            // Where nothing is left out the words are in order, so a line's past costs nothing until it is looked at.
-            boolean isWhole = end == Long.MAX_VALUE
-                    && present().isAllUnder(key)
-                    && !present().isWithdrawn(name);
-            LineIndex here = isWhole
+            LineIndex here = isWhole(name)
                     ? present().lines()
                     : index(List.of(present()), name, word -> !isVoid(word) && word.precedence.revision() < end);
             List<Word> sweeps = latestSweeps(here, name);
@@ -364,11 +378,7 @@ final class View {
             here.on(name)
                     .forEach((line, words) -> lines.computeIfAbsent(
                             line, _ -> new LineView(this, new LineId(name, line), words, List.of())));
-            return new Lot(
-                    lines,
-                    isWhole && listings.size() == 1 ? Map.of() : indexVoid(name),
-                    sweeps,
-                    latestSweeps(before, name));
+            return new Lot(lines, isPlain(name) ? Map.of() : indexVoid(name), sweeps, latestSweeps(before, name));
         });
     }
 

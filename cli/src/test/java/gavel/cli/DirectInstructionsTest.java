@@ -1,0 +1,145 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import gavel.client.Futures;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
+import gavel.client.trader.NothingSent;
+import gavel.client.trader.Outcome.Conclusion;
+import gavel.client.trader.Progress;
+import gavel.client.trader.Put;
+import gavel.client.trader.Saved;
+import gavel.client.trader.Saved.Verdict;
+import gavel.client.trader.Trader;
+import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the oracle cannot show of {@link Bids#put}: its requests, many at once, funds, and a clock that stood still. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DirectInstructionsTest {
+    private Venue venue;
+    private Player player;
+    private Bids bids;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        venue = new Venue(folder);
+        Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
+        player = new Player(venue, "hydro", 10_000, close);
+        bids = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+    }
+
+    @AfterEach
+    void stop() {
+        venue.close();
+    }
+
+    @Test
+    void onceItHasTheTimeItSendsOnlyItsEntries() {
+        assertSaved(put(bid("north", 1, 20)));
+        venue.weather.asked.clear();
+
+        assertSaved(put(bid("north", 1, 30), bid("south", 2, 40)));
+        assertSaved(bids.putBook(List.of(wish("north", 1, 50), wish("south", 1, 60)), Consent.NONE));
+        assertSaved(put(Put.withdrawal("north", "1")));
+
+        assertThat(venue.weather.asked)
+                .filteredOn(path -> !path.startsWith("/v1/connection"))
+                .allMatch(path -> path.matches(".*/(entries|receipts)([?].*)?"));
+        assertThat(player.charged()).containsExactly("south 60");
+    }
+
+    @Test
+    void ofManyOnTheirWayTheLastForEachLineStands() {
+        Stream<CompletableFuture<Saved>> early = IntStream.range(0, 300)
+                .mapToObj(i -> i % 7 == 0 ? put(Put.withdrawal("south", "")) : put(bid("south", 1 + i % 3, 500 - i)));
+        List<CompletableFuture<Saved>> all = Stream.concat(
+                        early.toList().stream(),
+                        Stream.of(
+                                bids.putBook(List.of(wish("north", 1, 390), wish("east", 1, 70)), Consent.NONE),
+                                put(bid("north", 1, 30)),
+                                put(bid("south", 2, 20))))
+                .toList();
+
+        all.forEach(DirectInstructionsTest::assertSaved);
+        assertThat(player.charged()).containsExactlyInAnyOrder("north 30", "south 20", "east 70");
+    }
+
+    @Test
+    void thoseThatShareAWriteCannotSpendTheSameFunds() {
+        List<CompletableFuture<Boolean>> saved = IntStream.rangeClosed(1, 30)
+                .mapToObj(line -> put(bid("south", line, 20)).handle((it, failure) -> {
+                    assertThat(it == null ? failure instanceof NothingSent : it.conclusion() == Conclusion.CONFIRMED)
+                            .isTrue();
+                    return it != null;
+                }))
+                .toList();
+
+        assertThat(Futures.join(Futures.all(saved)))
+                .isEqualTo(IntStream.range(0, 30).mapToObj(i -> i < 20).toList());
+    }
+
+    @Test
+    void afterBothOfTheMachinesClocksStoodStillItIsUnconfirmedAndItsRepeatStands() throws Exception {
+        assertSaved(put(bid("north", 1, 20)));
+        venue.weather.advanceClocks(Duration.ofMinutes(1));
+        assertThat(player.run(player.bareKey(player.home), "bid replace north 300")
+                        .exit())
+                .isZero();
+
+        assertThat(Futures.join(put(bid("north", 1, 30))).rows())
+                .extracting(Saved.Row::verdict)
+                .containsExactly(Verdict.UNCONFIRMED);
+        assertSaved(put(bid("north", 1, 30)));
+        assertThat(player.charged()).containsExactly("north 30");
+    }
+
+    @Test
+    void aMistakeStopsOnlyItsOwnInstruction() {
+        CompletableFuture<Saved> before = put(bid("north", 1, 20));
+        CompletableFuture<Saved> wrong = put(bid("south", 1, 20), bid("north", 2, 450));
+        CompletableFuture<Saved> after = put(bid("east", 1, 20));
+
+        assertThatThrownBy(() -> Futures.join(wrong))
+                .isInstanceOf(NothingSent.class)
+                .hasMessageContaining("range");
+        assertSaved(before);
+        assertSaved(after);
+        assertThat(bids.refresh(Progress.NONE)).hasSize(2);
+    }
+
+    private static void assertSaved(CompletableFuture<Saved> answer) {
+        Saved saved = Futures.join(answer);
+        assertThat(saved.conclusion()).as(saved::toString).isEqualTo(Conclusion.CONFIRMED);
+        assertThat(saved.rows()).isNotEmpty().allMatch(row -> row.receipt().isPresent());
+    }
+
+    private CompletableFuture<Saved> put(Put... rows) {
+        return bids.put(List.of(rows), Consent.NONE);
+    }
+
+    private static Put bid(String lot, int line, int euros) {
+        return Put.bid(wish(lot, line, euros));
+    }
+
+    private static Wish wish(String lot, int line, int euros) {
+        return Wish.of(lot, new Money(100L * euros), Optional.empty(), "").onLine(String.valueOf(line));
+    }
+}

@@ -1,0 +1,170 @@
+package gavel.client.trader;
+
+import gavel.client.ClusterException;
+import gavel.client.clock.CarriedTime;
+import gavel.client.clock.Moment;
+import gavel.client.clock.TimeBounds;
+import gavel.client.trader.Survey.Depth;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * One listing's direct instructions, until they are sent. They are sealed in the order in which they came, and all that have come by
+ * then share their sealing and one write to disk. Nothing is read for them while the folder has the listing and the clock a
+ * {@link CarriedTime}. Thread-safe.
+ */
+final class Direct {
+    private record Given(Command command, Caller caller, Duration patience, CompletableFuture<Saved> answer) {}
+
+    private final OwnAuction auction;
+    private final Queue<Given> waiting = new ConcurrentLinkedQueue<>();
+    private final Rounds<Boolean> rounds = new Rounds<>(this::serve);
+
+    Direct(OwnAuction auction) {
+        this.auction = auction;
+    }
+
+    /** Two threads' instructions must wait in the order of their moments, so the moment is taken here. */
+    synchronized CompletableFuture<Saved> give(Request request, Consent consent, Duration patience) {
+        Moment given = auction.trader.given();
+        return give(request, consent, () -> given, patience);
+    }
+
+    CompletableFuture<Saved> give(Request request, Consent consent, Caller caller, Duration patience) {
+        Given given = new Given(new Command(auction, request, consent), caller, patience, new CompletableFuture<>());
+        waiting.add(given);
+        var _ = rounds.next();
+        return given.answer();
+    }
+
+    private boolean serve() {
+        List<Given> batch = new ArrayList<>();
+        try {
+            var _ = NotSent.retrying(this::keepsAnyWaiting, this::getReady);
+            Stream.generate(waiting::poll).takeWhile(Objects::nonNull).forEach(batch::add);
+            batch.removeIf(this::isGivenUp);
+            if (!batch.isEmpty()) {
+                auction.sender.collect();
+                auction.store
+                        .write(() -> batch.stream().map(this::store).toList())
+                        .forEach(Runnable::run);
+            }
+        } catch (NotSent _) {
+            // Each has been told, and what has come since has a round of its own.
+        } catch (RuntimeException | Error e) {
+            if (batch.isEmpty()) {
+                Stream.generate(waiting::poll).takeWhile(Objects::nonNull).forEach(batch::add);
+            }
+            batch.forEach(given -> answer(given, () -> {
+                throw e;
+            }));
+        }
+        return true;
+    }
+
+    private boolean getReady() {
+        if (waiting.isEmpty()) {
+            return true;
+        }
+        Command.requireOpen(auction.info());
+        if (auction.trader.keys.reloadIfChanged() || time(Moment.now()).isEmpty() || !auction.isAdmitted()) {
+            CompletableFuture<Survey.Reading> reading = auction.survey.start(Depth.TIME);
+            var _ = Command.orNotSent(auction::terms);
+            Command.require(auction, Survey.await(reading));
+            if (time(Moment.now()).isEmpty()) {
+                throw new NotSent(new ClusterException(false, "the validators took too long to give their time"));
+            }
+        }
+        var _ = Command.orNotSent(auction::terms);
+        return true;
+    }
+
+    private boolean keepsAnyWaiting(NotSent why) {
+        waiting.removeIf(given -> {
+            boolean isOver = given.caller().given().until(Moment.now()).compareTo(given.patience()) >= 0;
+            if (isOver) {
+                answer(given, () -> {
+                    throw why;
+                });
+            }
+            return isOver;
+        });
+        return !waiting.isEmpty();
+    }
+
+    private boolean isGivenUp(Given given) {
+        if (!given.answer().isDone() && given.caller().goesAhead()) {
+            return false;
+        }
+        answer(given, () -> {
+            throw Command.refusal("its caller no longer waited for it");
+        });
+        return true;
+    }
+
+    /** Returns what follows once the write has ended. */
+    private Runnable store(Given given) {
+        try {
+            Command.Stored stored = given.command().storeInTurn(auction.survey.last(), timing(given.caller()));
+            return stored.planned().isClean()
+                    ? () -> send(given, stored)
+                    : () -> answer(given, () -> {
+                        throw given.command().stopped(given.caller(), stored);
+                    });
+        } catch (RuntimeException e) {
+            return () -> answer(given, () -> {
+                throw e;
+            });
+        }
+    }
+
+    private Timing timing(Caller caller) {
+        Moment now = Moment.now();
+        OptionalLong timeNs = time(caller.given());
+        if (timeNs.isEmpty() || !caller.given().runsTo(now)) {
+            throw new NothingSent(
+                    List.of(
+                            "the machine slept, or its clock was set, while this waited: give it again if you still mean it"),
+                    List.of());
+        } else if (timeNs.getAsLong() - CarriedTime.AHEAD.toNanos()
+                >= auction.info().closeNs()) {
+            throw Command.closed(auction.info());
+        }
+        long dateNs = timeNs.getAsLong() - caller.heldUp().toNanos();
+        return new Timing(caller, now, List.of(new TimeBounds(caller.given(), dateNs, dateNs)), Stream::empty, false);
+    }
+
+    private OptionalLong time(Moment then) {
+        return auction.trader.client.clock().carried().ns(then);
+    }
+
+    private void send(Given given, Command.Stored stored) {
+        given.caller().stored(stored.slots(auction));
+        Saving saving = new Saving(auction, given.caller(), stored, Moment.now());
+        if (stored.planned().together()) {
+            auction.trader.booksUnderWay.add(auction.id);
+            answer(given, saving::sendBook);
+        } else {
+            var _ = saving.sendRows().thenRun(() -> answer(given, saving::ofRows));
+        }
+    }
+
+    /** On a thread of its own, since the work may wait, and so may whatever the caller does with the answer. */
+    private static void answer(Given given, Supplier<Saved> work) {
+        Thread.startVirtualThread(() -> {
+            try {
+                given.answer().complete(work.get());
+            } catch (RuntimeException | Error e) {
+                given.answer().completeExceptionally(e);
+            }
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package gavel.client.trader;
+
+import gavel.client.Futures;
+import gavel.client.clock.CarriedTime;
+import gavel.client.clock.Moment;
+import gavel.client.trader.Saved.Verdict;
+import gavel.protocol.api.Reason;
+import gavel.protocol.lane.Receipt;
+import gavel.wire.Digest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The second half of a {@link Direct} instruction: it sends what is stored, and says what the receipts show. */
+final class Saving {
+    /** How far a date may lie before its receipt's clocks, beyond the time that the instruction waited. */
+    private static final Duration BEHIND = Duration.ofSeconds(2);
+
+    /** A large instruction gets so much longer for each row. */
+    private static final Duration ROW = Duration.ofMillis(1);
+
+    private static final String MISDATED =
+            "it has a receipt, but its date is too early to be sure that it overrides what another machine gave before it: give it again";
+
+    private final OwnAuction auction;
+    private final Caller caller;
+    private final Command.Stored stored;
+    private final Moment sent;
+    private long heardNs;
+
+    /** Whether one of the exchange's orders stopped a row. The next instruction should go by that. */
+    private boolean metAnOrder;
+
+    Saving(OwnAuction auction, Caller caller, Command.Stored stored, Moment sent) {
+        this.auction = auction;
+        this.caller = caller;
+        this.stored = stored;
+        this.sent = sent;
+    }
+
+    /** It completes once each has an answer, or the patience is up. The sending goes on behind it. */
+    CompletableFuture<?> sendRows() {
+        Duration patience =
+                Futures.PATIENCE.plus(ROW.multipliedBy(stored.sealed().size()));
+        return auction.sender
+                .sendUnawaited(stored.sealed())
+                .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    Saved ofRows() {
+        return saved(() -> stored.sealed().stream()
+                .map(word ->
+                        row(word.id.lot(), word.sweeps() ? "" : word.id.line().toString(), word))
+                .toList());
+    }
+
+    /** Throws {@link BookNotSet} for a book that is sure not to count. */
+    Saved sendBook() {
+        try {
+            Optional<Committing.Sent> commit = stored.commit()
+                    .map(new Committing(auction, stored.sealed(), Progress.NONE, Futures.PATIENCE)::send);
+            return saved(() -> commit.stream().map(this::row).toList());
+        } finally {
+            auction.trader.booksUnderWay.remove(auction.id);
+            Thread.startVirtualThread(auction.sweptBooks::letGo);
+        }
+    }
+
+    private Saved saved(Supplier<List<Saved.Row>> judge) {
+        Saved saved = auction.look(view ->
+                new Saved(judge.get(), stored.timing().dateNs() - CarriedTime.AHEAD.toNanos(), auction.alerts(view)));
+        auction.store.keepLearnt();
+        if (metAnOrder) {
+            var _ = auction.survey.start(Survey.Depth.TIME);
+        }
+        return saved;
+    }
+
+    private Saved.Row row(Committing.Sent commit) {
+        return auction.store
+                .words()
+                .sets()
+                .in(commit.slot())
+                .map(word -> row("", "", word))
+                .orElseGet(() -> unreceipted("", "", commit.slot(), commit.objection()));
+    }
+
+    private Saved.Row row(String lot, String line, Word word) {
+        if (word.receipt.isEmpty()) {
+            return unreceipted(lot, line, word.slot, word.against);
+        }
+        Optional<String> why = Optional.of(MISDATED).filter(_ -> isMisdated(word.receipt.get()));
+        return new Saved.Row(
+                lot, line, word.slot, why.isEmpty() ? Verdict.SAVED : Verdict.UNCONFIRMED, word.receipt, why);
+    }
+
+    private Saved.Row unreceipted(String lot, String line, Digest slot, Optional<Reason> against) {
+        metAnOrder |= against.filter(reason -> reason != Reason.CLOSED).isPresent();
+        boolean isFinal = against.filter(Reason::isFinal).isPresent();
+        String why = against.map(reason -> (isFinal ? "" : "not taken so far: ") + reason.explanation())
+                .orElse("it has no receipt yet");
+        return new Saved.Row(
+                lot, line, slot, isFinal ? Verdict.REFUSED : Verdict.UNCONFIRMED, Optional.empty(), Optional.of(why));
+    }
+
+    /** A paused virtual machine's clocks both stand still, so only the receipt can show that. It also gives the next date. */
+    private boolean isMisdated(Receipt receipt) {
+        long timeNs = receipt.next().certificate().stampNs(auction.trader.client.cluster());
+        if (timeNs > heardNs) {
+            heardNs = timeNs;
+            auction.trader.client.clock().carried().hear(timeNs, sent);
+        }
+        Duration waited = caller.heldUp().plus(caller.given().until(Moment.now()));
+        return timeNs - stored.timing().dateNs() > BEHIND.plus(waited).toNanos();
+    }
+}
