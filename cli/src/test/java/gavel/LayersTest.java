@@ -32,7 +32,7 @@ class LayersTest {
             "sheet", ".",
             "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader",
             "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",
-            "rehearsal", "files < record < workload < lies < check < load cluster < years < .",
+            "rehearsal", "files < record < workload < lies < check < load cluster traders < years < .",
             "sim", "world < cast check < .",
             "cli", ". < audit < board < exchange < validator < rehearsal < trade < desk < .");
 

@@ -48,6 +48,9 @@ public final class Parts implements AutoCloseable {
     private static final String AUCTION = "rehearsal";
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
 
+    /** What a real trader takes of its load host to connect, and to read the listing and its account. */
+    private static final long TRADER_START_MS = 15;
+
     private static final long QUIET_AFTER_CLOSE_MS = 10_000;
     /** The whole log stays beside the data. */
     private static final int REPORTED_LOG_BYTES = 32 << 10;
@@ -152,7 +155,14 @@ public final class Parts implements AutoCloseable {
     public void enrol(Duration warmWithin) throws IOException, InterruptedException {
         SigningKey exchange = plan.cluster().exchange();
         if (plan.dayNumber() > 1) {
-            observer.refund(exchange, plan.onDay(plan.dayNumber() - 1).named(AUCTION));
+            Plan before = plan.onDay(plan.dayNumber() - 1);
+            observer.refund(exchange, before.named(AUCTION));
+            observer.changeFunds(
+                    exchange,
+                    auction,
+                    before.workload().accounts(),
+                    plan.workload().accounts());
+            observer.allow(exchange, plan.workload());
             progress.accept("Gave the last day's winners their money back.");
             return;
         }
@@ -226,7 +236,7 @@ public final class Parts implements AutoCloseable {
         return observer;
     }
 
-    LoadHost loadHost(int index) {
+    LoadHost loadHost(int index) throws IOException {
         int count = plan.settings().loadHosts();
         if (index < 0 || index >= count) {
             throw new IllegalArgumentException("the plan's slices are 0 to " + (count - 1) + ", not " + index);
@@ -235,6 +245,7 @@ public final class Parts implements AutoCloseable {
                 plan.workload(),
                 cluster,
                 traders,
+                auction,
                 index,
                 count,
                 plan.settings().ownConnections(),
@@ -316,6 +327,10 @@ public final class Parts implements AutoCloseable {
         double bids = plan.settings().bids() * (loadHosts == 1 ? 1.2 : 2.0 / loadHosts);
         long listingMs =
                 (loadHosts == 1 ? 2_500L : 10_000L) + plan.workload().lots().size() / 2;
+        if (plan.workload().isReal()) {
+            return Duration.ofMillis(
+                    listingMs + TRADER_START_MS * plan.workload().accounts().size() / loadHosts);
+        }
         return Duration.ofMillis(listingMs + (long) (1000 * bids / SealingRate.measure(cluster)));
     }
 }

@@ -38,7 +38,8 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
     /**
      * The content of {@code plan.json}.
      *
-     * @param days how often the bids are replayed on one cluster. Only the last day has the faults
+     * @param days how many are played on one cluster. Of a workload that is repeated, only the last day has the faults
+     * @param bids of the largest
      * @param clockSlackMs how far the machines' clocks may be from each other
      * @param accountSeed the secret from which the accounts' keys are made, in hex
      */
@@ -82,21 +83,27 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
     /** Checks the whole workload, and makes a plan for it in an empty folder. The ceremony is still to be held. */
     public static Plan create(Path workloadDir, Path dir, Choices choices, Function<Peer, Endpoint> addresses)
             throws IOException {
-        Workload workload = Workload.read(workloadDir);
-        long bids = workload.check();
-        if (workload.faults().stream()
-                .flatMap(fault -> fault.shards().stream())
-                .anyMatch(shard -> shard >= choices.shards())) {
-            throw new IllegalArgumentException(
-                    "faults.csv names a shard past the last, which is " + (choices.shards() - 1));
-        }
-        if (choices.days() > 1 && workload.lots().stream().anyMatch(LotRow::isDivisible)) {
-            throw new IllegalArgumentException("a day with divisible lots cannot be repeated");
+        return create(List.of(workloadDir), dir, choices, addresses);
+    }
+
+    /** The same for several workloads in turn. Only the first is repeated, as often as the choices say. */
+    public static Plan create(List<Path> workloadDirs, Path dir, Choices choices, Function<Peer, Endpoint> addresses)
+            throws IOException {
+        List<Workload> workloads = workloadDirs.stream().map(Workload::read).toList();
+        Workload workload = workloads.getFirst();
+        int days = choices.days() + workloads.size() - 1;
+        long bids = 0;
+        for (Workload each : workloads) {
+            bids = Math.max(bids, each.check());
+            requireFit(each, workload, choices.shards(), days);
         }
         Folders.createEmpty(dir);
-        workload.writeWithoutBids(dir.resolve("workload"));
-        if (Files.exists(workloadDir.resolve("bids.csv"))) {
-            Files.copy(workloadDir.resolve("bids.csv"), dir.resolve("workload").resolve("bids.csv"));
+        for (int i = 0; i < workloads.size(); i++) {
+            Path copy = i == 0 ? dir.resolve("workload") : furtherDay(dir, choices.days() + i);
+            workloads.get(i).writeWithoutBids(copy);
+            if (Files.exists(workloadDirs.get(i).resolve("bids.csv"))) {
+                Files.copy(workloadDirs.get(i).resolve("bids.csv"), copy.resolve("bids.csv"));
+            }
         }
         ClusterFolder.create(
                 dir.resolve("cluster"),
@@ -111,7 +118,7 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
                 new Settings(
                         VERSION,
                         bids,
-                        choices.days(),
+                        days,
                         choices.loadHosts(),
                         choices.ownConnections(),
                         choices.noLinks(),
@@ -119,6 +126,28 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
                         choices.jvmFlags(),
                         HexFormat.of().formatHex(seed)));
         return read(dir);
+    }
+
+    private static void requireFit(Workload workload, Workload first, int shards, int days) {
+        if (workload.faults().stream().flatMap(fault -> fault.shards().stream()).anyMatch(shard -> shard >= shards)) {
+            throw new IllegalArgumentException("faults.csv names a shard past the last, which is " + (shards - 1));
+        }
+        if (days > 1 && workload.lots().stream().anyMatch(LotRow::isDivisible)) {
+            throw new IllegalArgumentException("a day with divisible lots needs a plan of its own");
+        }
+        if (workload.day().validators() != first.day().validators()
+                || workload.day().threshold() != first.day().threshold()
+                || !names(workload).equals(names(first))) {
+            throw new IllegalArgumentException("the days of one plan need the same validators, threshold and accounts");
+        }
+    }
+
+    private static List<String> names(Workload workload) {
+        return workload.accounts().stream().map(AccountRow::name).toList();
+    }
+
+    private static Path furtherDay(Path dir, int number) {
+        return dir.resolve("workload-" + number);
     }
 
     /** The first day. */
@@ -131,10 +160,12 @@ public record Plan(Path dir, Settings settings, Workload workload, int dayNumber
         if (number < 1 || number > settings.days()) {
             throw new IllegalArgumentException("the plan's days are 1 to " + settings.days() + ", not " + number);
         }
-        List<Fault> faults = number < settings.days()
-                ? List.of()
-                : Fault.read(dir.resolve("workload/faults.csv"), workload.day().validators());
-        return new Plan(dir, settings, workload.withFaults(faults), number);
+        if (Files.exists(furtherDay(dir, number))) {
+            return new Plan(dir, settings, Workload.read(furtherDay(dir, number)), number);
+        }
+        Workload first = Workload.read(dir.resolve("workload"));
+        boolean isRepeated = number < settings.days() && !Files.exists(furtherDay(dir, number + 1));
+        return new Plan(dir, settings, isRepeated ? first.withFaults(List.of()) : first, number);
     }
 
     /** Rewrites the folder for other machines. The ceremony must be over. */

@@ -11,10 +11,12 @@ import gavel.rehearsal.workload.MarketDays;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.rehearsal.workload.Workload;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,15 +84,25 @@ class RehearsalTest {
     }
 
     @Test
-    void alsoWithManyChangesAndAccountsThatRead() throws Exception {
+    void alsoWithManyChangesAndRealTraders() throws Exception {
+        Workload bare = StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM);
+        List<TraderKind> kinds = List.of(TraderKind.NONE, TraderKind.PROGRAM, TraderKind.COMMAND);
+        List<AccountRow> accounts = IntStream.range(0, bare.accounts().size())
+                .mapToObj(i -> new AccountRow(
+                        bare.accounts().get(i).name(),
+                        bare.accounts().get(i).funds(),
+                        0,
+                        0,
+                        kinds.get(i % (i < 30 ? 2 : 3))))
+                .toList();
+
         Verdict verdict = assertLotsOpenWhenTheQuorumReturns(
-                StandardDay.make(new Recipe(0.001, 1, 8_000, true, 0, 0, 25, 0), 4, 3, Scenario.CALM)
-                        .withReads(30, 30, 1));
+                new Workload(bare.day(), bare.lots(), accounts, bare.bids(), bare.faults()));
 
         assertThat(verdict.counts()).containsKeys("applied", "void");
-        assertThat(verdict.readsAfter().waits().count() - verdict.readsAfter().tooFew())
-                .as("reads that had a quorum")
-                .isGreaterThan(20);
+        assertThat(verdict.real().traders().get("program").rush().count()).isGreaterThan(20);
+        assertThat(verdict.real().traders().get("command").rush().count()).isPositive();
+        assertThat(verdict.real().awards().accounts()).isEqualTo(21);
     }
 
     private Verdict assertLotsOpenWhenTheQuorumReturns(Workload day) throws Exception {

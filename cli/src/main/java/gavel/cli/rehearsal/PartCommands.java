@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -97,6 +98,13 @@ final class PartCommands {
         private int days = 1;
 
         @Option(
+                names = "--then",
+                paramLabel = "WORKLOAD_DIR",
+                description =
+                        "A further day for the same cluster and accounts, with its own faults. It can be repeated.")
+        private List<Path> further = List.of();
+
+        @Option(
                 names = "--clock-slack",
                 paramLabel = "MS",
                 description = "How far the machines' clocks may differ. Default: ${DEFAULT-VALUE}.")
@@ -119,7 +127,11 @@ final class PartCommands {
                     options.noLinks,
                     clockSlackMs,
                     options.jvmFlags);
-            Plan plan = Plan.create(workload, dir, choices, noCeremony ? addresses : Addresses.loopback());
+            Plan plan = Plan.create(
+                    Stream.concat(Stream.of(workload), further.stream()).toList(),
+                    dir,
+                    choices,
+                    noCeremony ? addresses : Addresses.loopback());
             if (!noCeremony) {
                 plan.holdCeremony(_ -> true);
                 plan.cluster().move(addresses);

@@ -6,6 +6,7 @@ import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.MarketDays;
+import gavel.rehearsal.workload.RealTraders;
 import gavel.rehearsal.workload.Recipe;
 import gavel.rehearsal.workload.Scenario;
 import gavel.rehearsal.workload.StandardDay;
@@ -94,8 +95,9 @@ public final class WorkloadCommand extends Action {
     @Option(
             names = "--amend",
             paramLabel = "PERCENT",
-            description = "Make this share of the rows re-price, repeat or withdraw a bid.")
-    private double amendPercent;
+            description =
+                    "Make this share of the rows re-price, repeat or withdraw a bid. Default: 0, or 20 with --real.")
+    private @Nullable Double amendPercent;
 
     @Option(
             names = "--late",
@@ -104,16 +106,10 @@ public final class WorkloadCommand extends Action {
     private @Nullable Double latePercent;
 
     @Option(
-            names = "--reading-programs",
-            paramLabel = "PERCENT",
-            description = "Have this share of the accounts read their entries from a quorum before and after a bid.")
-    private double programPercent;
-
-    @Option(
-            names = "--reading-commands",
-            paramLabel = "PERCENT",
-            description = "The same, over new connections each time, as the trader's commands do.")
-    private double commandPercent;
+            names = "--real",
+            description =
+                    "Have every account run the product's own trader: as a program, with a desk, or by cold commands.")
+    private boolean real;
 
     @Option(
             names = "--unopenable",
@@ -146,13 +142,12 @@ public final class WorkloadCommand extends Action {
                 steady,
                 burst,
                 flood,
-                amendPercent,
+                amendPercent != null ? amendPercent : real ? RealTraders.AMEND_PERCENT : 0,
                 unopenablePercent,
                 accounts,
                 latePercent);
-        Workload day = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario))
-                .withReads(programPercent, commandPercent, seed)
-                .plusAccounts(greedy, greedyAccount());
+        Workload bare = market(StandardDay.make(recipe, size.validators, size.threshold(), scenario));
+        Workload day = (real ? RealTraders.of(bare, seed) : bare).plusAccounts(greedy, greedyAccount());
         Workload workload =
                 vanishingShards == null ? day : day.plusFaults(VanishingTenth.faults(day.day(), vanishingShards, seed));
         if (recipeOnly) {
@@ -176,6 +171,9 @@ public final class WorkloadCommand extends Action {
     private Workload market(Workload whole) {
         if (bookRows == null && !megawatts) {
             return whole;
+        }
+        if (real && bookRows != null) {
+            throw new IllegalArgumentException("a real day has no books, so leave --real or --books out");
         }
         if (recipeOnly) {
             throw new IllegalArgumentException("a day of megawatts has no recipe, so leave --recipe-only out");

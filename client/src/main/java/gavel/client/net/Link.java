@@ -223,6 +223,7 @@ public final class Link {
         while (!unsent.isEmpty() && unanswered.size() < Frames.MOST_UNANSWERED) {
             Request request = unsent.remove();
             unanswered.put(++lastId, request);
+            links.wrote(request.isPing());
             Call call = request.call();
             int bodyBytes = call.body().map(body -> body.length).orElse(Frames.NO_BODY);
             byte[] head = new Frames.RequestHead(lastId, bodyBytes, call.path(), call.authorization()).bytes();

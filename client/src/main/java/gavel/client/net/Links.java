@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,9 @@ public final class Links implements Transport {
     private final Redials redials;
     private final Map<Integer, Link> links = new HashMap<>();
     private Optional<Identity> identity = Optional.empty();
+    private final AtomicLong requests = new AtomicLong();
+    private final AtomicLong pings = new AtomicLong();
+    private final AtomicLong connections = new AtomicLong();
 
     /** @param wallNs the validators' time, as far as it is known, since that says how near a close is */
     public Links(
@@ -70,6 +74,20 @@ public final class Links implements Transport {
 
     public Routes routes() {
         return routes;
+    }
+
+    /** How many it has written, pings aside. Any thread may ask for this and the next two. */
+    public long requests() {
+        return requests.get();
+    }
+
+    public long pings() {
+        return pings.get();
+    }
+
+    /** How many it has dialled. */
+    public long connections() {
+        return connections.get();
     }
 
     /** Proves an account on the open connections, and on every later one. */
@@ -206,6 +224,10 @@ public final class Links implements Transport {
         }
     }
 
+    void wrote(boolean isPing) {
+        (isPing ? pings : requests).incrementAndGet();
+    }
+
     void ponged(Link link) {
         if (isCurrent(link)) {
             routes.onPong(link.validator());
@@ -219,6 +241,7 @@ public final class Links implements Transport {
     }
 
     private CompletableFuture<Channel> connect(int validator) {
+        connections.incrementAndGet();
         return isClosed()
                 ? CompletableFuture.failedFuture(new IOException("the client is closed"))
                 : dialer.dial(validator, shard, loop);

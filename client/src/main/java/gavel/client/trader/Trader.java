@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,6 +30,8 @@ import java.util.stream.Collectors;
  * trouble with the cluster throws {@link ClusterException}.
  */
 public final class Trader {
+    private static final AtomicBoolean WARMED = new AtomicBoolean();
+
     final Client client;
     final int shard;
     final boolean writeOnly;
@@ -142,7 +145,9 @@ public final class Trader {
 
     /** Has the JVM compile the sealing of bids, on another thread. It is optional, and shortens the first call with many. */
     public void warmUp() {
-        Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster()));
+        if (!WARMED.getAndSet(true)) {
+            Thread.ofPlatform().daemon().start(() -> Sealing.practise(client.cluster()));
+        }
     }
 
     /** What the account won and owes, lot by lot, from the verified result. Divisible lots need a quorum to list its entries. */

@@ -64,6 +64,12 @@ final class AccountModel {
                 : amount;
     }
 
+    static boolean isCovered(LotRow lot, BidRow bid) {
+        return cost(lot, bid.amount(), bid.quantity(), RoundingMode.CEILING)
+                        .compareTo(BigDecimal.valueOf(bid.deposit()))
+                <= 0;
+    }
+
     /** A commit has no row, so only where the client never learnt its fate is the revealed set taken at its word. */
     private static boolean isCommitted(Traced row) {
         return row.bid().ordinary()
@@ -140,7 +146,6 @@ final class AccountModel {
         if (!bid.ordinary()) {
             return Status.UNOPENABLE;
         }
-        BigDecimal cover = cost(slice.lot(bid), bid.amount(), bid.quantity(), RoundingMode.CEILING);
-        return cover.compareTo(BigDecimal.valueOf(bid.deposit())) > 0 ? Status.OVER_DEPOSIT : Status.LOST;
+        return isCovered(slice.lot(bid), bid) ? Status.LOST : Status.OVER_DEPOSIT;
     }
 }

@@ -1,6 +1,8 @@
 package gavel.rehearsal.check;
 
 import gavel.rehearsal.files.JsonFiles;
+import gavel.rehearsal.record.Effort;
+import gavel.rehearsal.workload.TraderKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultsDigest a hash of the results that the slice was checked against
  * @param contenders per lot, the slice's best valid bid, if that is at least the price that the result names
  * @param served what each validator that this slice read from had served
+ * @param awardsSeen how long after the close its real traders had their awards
  */
 public record Findings(
         int version,
@@ -23,10 +26,10 @@ public record Findings(
         List<LotSums> divisibleLots,
         List<Served> served,
         Map<String, Long> counts,
-        Waits waits,
-        ReadWaits readsBefore,
-        ReadWaits readsAfter) {
-    public static final int VERSION = 1;
+        Map<TraderKind, Waits> waits,
+        Spread awardsSeen,
+        @Nullable Effort effort) {
+    public static final int VERSION = 2;
 
     public Findings {
         JsonFiles.requireKnown(version, VERSION);

@@ -1,13 +1,18 @@
 package gavel.rehearsal.check;
 
+import gavel.protocol.market.Collateral;
 import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.LotRow;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.rehearsal.workload.Workload;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +40,27 @@ public record Slice(Workload workload, BitSet accounts, List<BidRow> bids) {
 
     public LotRow lot(BidRow bid) {
         return workload.lots().get(bid.lot());
+    }
+
+    /**
+     * Who sends each row. No trader would send a flawed one, one that its deposit does not cover, or a part of a set. So
+     * those go raw, and with them the other rows of their lines.
+     */
+    public Function<BidRow, TraderKind> senders() {
+        boolean hasLimit = workload.day().market().collateral() == Collateral.LIMIT;
+        Set<BidRow.LineId> raw = bids.stream()
+                .filter(bid -> account(bid).trader() != TraderKind.NONE)
+                .filter(bid -> bid.flaw() != BidRow.Flaw.NONE
+                        || bid.inSet()
+                        || (!hasLimit && !AccountModel.isCovered(lot(bid), bid)))
+                .map(BidRow::lineId)
+                .collect(Collectors.toSet());
+        return bid -> {
+            TraderKind kind =
+                    raw.contains(bid.lineId()) ? TraderKind.NONE : account(bid).trader();
+            // A process does not say which entry its withdrawal is.
+            return kind == TraderKind.PROCESS && bid.withdraws() ? TraderKind.COMMAND : kind;
+        };
     }
 
     /** The accounts whose well-signed rows can together ask for more than their funds. */

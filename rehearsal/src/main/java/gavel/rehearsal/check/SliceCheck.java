@@ -6,7 +6,6 @@ import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
-import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.record.ResultRow.Sale;
 import gavel.rehearsal.record.RevealedRow;
 import gavel.rehearsal.record.RevealedRow.Status;
@@ -14,6 +13,7 @@ import gavel.rehearsal.workload.AccountRow;
 import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import gavel.rehearsal.workload.LotRow;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -64,7 +64,7 @@ public final class SliceCheck {
     }
 
     private Findings run(Set<Digest> greedySlots, int shards) {
-        Waits waits = Waits.NONE;
+        Map<TraderKind, Waits> waits = Map.of();
         List<Integer> rows = slice.bids().stream().map(BidRow::row).toList();
         if (record.history().stream().map(HistoryRow::row).toList().equals(rows)) {
             List<Traced> revealed = trace(greedySlots);
@@ -76,6 +76,10 @@ public final class SliceCheck {
                     .forEach(this::checkStatuses);
             megawatts.charge(charges);
             checkBalances();
+            if (results.opened()) {
+                TradersCheck.checkRepeats(slice, record.history(), revealed, breaches);
+                TradersCheck.checkAwards(slice, record, charges, breaches);
+            }
             PassedOver.check(slice, record.history(), revealed, timeline, breaches);
             waits = Waits.of(
                     slice,
@@ -84,13 +88,6 @@ public final class SliceCheck {
         } else {
             breaches.add(Promise.COMPLETE, "the history", "does not have one line for each workload row, in order");
         }
-        record.reads().stream()
-                .filter(read -> read.answer() == ReadRow.Answer.QUORUM && read.missing() > 0)
-                .forEach(read -> breaches.add(
-                        Promise.SAVED,
-                        "a read at row " + read.row(),
-                        "left out rows that had receipts:",
-                        read.missing()));
         Map<String, Long> counts = new TreeMap<>(Map.of("bids", (long) rows.size()));
         record.history().forEach(row -> counts.merge(Spellings.of(row.answer()), 1L, Long::sum));
         record.revealed().forEach(row -> counts.merge(Spellings.of(row.status()), 1L, Long::sum));
@@ -105,8 +102,8 @@ public final class SliceCheck {
                 results.served(),
                 counts,
                 waits,
-                ReadWaits.of(record.reads(), ReadRow.When.BEFORE),
-                ReadWaits.of(record.reads(), ReadRow.When.AFTER));
+                TradersCheck.awardsSeen(record.awards()),
+                record.effort());
     }
 
     /** Pairs each revealed row with the row that was sent. */
@@ -125,11 +122,14 @@ public final class SliceCheck {
             BidRow bid = slice.bids().get(i);
             HistoryRow history = record.history().get(i);
             RevealedRow revealed = bySlot.remove(history.slot());
-            if (history.acknowledged()) {
+            if (history.hasReceipt()) {
                 checkStamp(history, history.stampUs());
-                if (revealed == null && results.opened()) {
-                    breaches.add(Promise.SAVED, "row " + bid.row(), "was acknowledged and is not revealed");
-                }
+            }
+            if (history.acknowledged()
+                    && !history.reason().equals(HistoryRow.STOOD)
+                    && revealed == null
+                    && results.opened()) {
+                breaches.add(Promise.SAVED, "row " + bid.row(), "was acknowledged and is not revealed");
             }
             if (revealed != null) {
                 traced.add(new Traced(bid, history, revealed));
@@ -191,10 +191,10 @@ public final class SliceCheck {
                 && bid.flaw() != Flaw.COPIED) {
             breaches.add(Promise.REFUSED, traced, "was refused (" + history.reason() + ") and is revealed");
         }
-        if (!history.acknowledged() || revealed.stampUs() != history.stampUs()) {
+        if (!history.hasReceipt() || revealed.stampUs() != history.stampUs()) {
             checkStamp(history, revealed.stampUs());
         }
-        if (history.acknowledged()
+        if (history.hasReceipt()
                 && (revealed.order().compareTo(history.order()) > 0 || revealed.stampUs() > history.stampUs())) {
             breaches.add(Promise.ORDER, traced, "ranks later than its receipt");
         }

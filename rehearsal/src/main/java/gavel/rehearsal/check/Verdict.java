@@ -5,6 +5,7 @@ import gavel.rehearsal.check.Findings.Contender;
 import gavel.rehearsal.check.Findings.Served;
 import gavel.rehearsal.check.Spread.Percentiles;
 import gavel.rehearsal.record.Usage;
+import gavel.rehearsal.workload.TraderKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +43,7 @@ public record Verdict(
         Map<String, Long> counts,
         Percentiles waits,
         Percentiles generatorLateness,
-        ReadWaits.@Nullable Figures readsBefore,
-        ReadWaits.@Nullable Figures readsAfter,
+        @Nullable RealDay real,
         List<ProcessUsage> processes,
         Map<Integer, Percentiles> waitsBySecond) {
     public static final int VERSION = 1;
@@ -80,7 +80,10 @@ public record Verdict(
         List<Served> served =
                 slices.stream().flatMap(slice -> slice.served().stream()).toList();
         checkTimes(timeline, served, clockSlackMs, breaches);
-        Waits waits = slices.stream().map(Findings::waits).reduce(Waits.NONE, Waits::plus);
+        Map<TraderKind, Waits> byKind = slices.stream()
+                .map(Findings::waits)
+                .reduce(Map.of(), (one, other) -> Waits.merge(one, other, Waits::plus));
+        Waits waits = Waits.ofAll(byKind);
         if (timeline.hadSteadyQuorum() && waits.timely() > 0 && waits.missed() == waits.timely()) {
             breaches.add(Promise.PROGRESS, "no good bid", "got a receipt, although there was a quorum all day");
         }
@@ -118,14 +121,7 @@ public record Verdict(
                 counts,
                 Waits.overall(waits.bySecond()),
                 waits.lateness().percentiles(),
-                slices.stream()
-                        .map(Findings::readsBefore)
-                        .reduce(ReadWaits.NONE, ReadWaits::plus)
-                        .figures(),
-                slices.stream()
-                        .map(Findings::readsAfter)
-                        .reduce(ReadWaits.NONE, ReadWaits::plus)
-                        .figures(),
+                RealDay.of(slices, byKind, doneUs.isEmpty() ? null : doneUs.getFirst()),
                 processes,
                 Waits.percentiles(waits.bySecond()));
     }

@@ -2,13 +2,16 @@ package gavel.rehearsal.check;
 
 import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.workload.BidRow;
+import gavel.rehearsal.workload.TraderKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,7 @@ public record Waits(
 
     private static final int CALM_MARGIN_MS = 250;
     private static final int NEAR_MARGIN_MS = 400;
+    private static final int COLD_MARGIN_MS = 2_000;
     private static final int RUSH_SECONDS = 90;
     private static final int LAST_MOMENTS_MS = 3_000;
     private static final int MOMENT_MS = 10;
@@ -57,9 +61,35 @@ public record Waits(
         }
     }
 
-    static Waits of(Slice slice, List<HistoryRow> history, boolean calm) {
-        String noisy = slice.workload().day().noisyAccount();
+    /** By who sent the rows. */
+    static Map<TraderKind, Waits> of(Slice slice, List<HistoryRow> history, boolean calm) {
+        Function<BidRow, TraderKind> senders = slice.senders();
         BitSet overdrawn = slice.overdrawn();
+        Map<TraderKind, Waits> waits = new TreeMap<>();
+        IntStream.range(0, history.size())
+                .boxed()
+                .collect(Collectors.groupingBy(i -> senders.apply(slice.bids().get(i))))
+                .forEach((kind, positions) -> waits.put(
+                        kind,
+                        of(
+                                slice,
+                                history,
+                                positions,
+                                overdrawn,
+                                kind.isCold() ? COLD_MARGIN_MS : calm ? CALM_MARGIN_MS : NEAR_MARGIN_MS)));
+        return waits;
+    }
+
+    /** Of the whole day. Cold commands count as missed there, but their waits are not mixed with the others'. */
+    static Waits ofAll(Map<TraderKind, Waits> byKind) {
+        return byKind.entrySet().stream()
+                .map(kind -> kind.getKey().isCold() ? kind.getValue().counts() : kind.getValue())
+                .reduce(NONE, Waits::plus);
+    }
+
+    private static Waits of(
+            Slice slice, List<HistoryRow> history, List<Integer> positions, BitSet overdrawn, int marginMs) {
+        String noisy = slice.workload().day().noisyAccount();
         Set<BidRow.SetId> forged = slice.bids().stream()
                 .filter(bid -> bid.inSet() && !bid.ordinary())
                 .map(BidRow::setId)
@@ -74,7 +104,7 @@ public record Waits(
         long missed = 0;
         long fromResult = 0;
         long noisyLongestUs = 0;
-        for (int i = 0; i < history.size(); i++) {
+        for (int i : positions) {
             BidRow bid = slice.bids().get(i);
             HistoryRow row = history.get(i);
             lateness.recordValue(Math.max(0, row.sentUs() - bid.atUs()));
@@ -94,7 +124,7 @@ public record Waits(
             } else if (bid.atMs() <= -NEAR_MARGIN_MS && second == -1) {
                 nearBySecond.computeIfAbsent(second, _ -> Spread.histogram()).recordValue(waitUs);
             }
-            if (bid.atMs() > -(calm && !bid.inSet() ? CALM_MARGIN_MS : NEAR_MARGIN_MS)) {
+            if (bid.atMs() > -(bid.inSet() ? NEAR_MARGIN_MS : marginMs)) {
                 continue;
             }
             timely++;
@@ -133,6 +163,14 @@ public record Waits(
                 to400Ms.plus(other.to400Ms),
                 lateness.plus(other.lateness),
                 merge(lastMoments, other.lastMoments, Moment::plus));
+    }
+
+    private Waits counts() {
+        return new Waits(timely, missed, fromResult, Map.of(), Map.of(), 0, NONE.to400Ms, lateness, Map.of());
+    }
+
+    Spread.Percentiles inTheRush() {
+        return overall(new TreeMap<>(bySecond).tailMap(-RUSH_SECONDS));
     }
 
     /** The 99.9th percentile of the worst second of the rush. */
@@ -180,8 +218,8 @@ public record Waits(
         return spreads;
     }
 
-    static <T> Map<Integer, T> merge(Map<Integer, T> one, Map<Integer, T> other, BinaryOperator<T> plus) {
-        Map<Integer, T> sum = new TreeMap<>(one);
+    static <K, T> Map<K, T> merge(Map<K, T> one, Map<K, T> other, BinaryOperator<T> plus) {
+        Map<K, T> sum = new TreeMap<>(one);
         other.forEach((key, value) -> sum.merge(key, value, plus));
         return sum;
     }

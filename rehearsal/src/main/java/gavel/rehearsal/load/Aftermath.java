@@ -23,6 +23,7 @@ import gavel.rehearsal.record.HistoryRow;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.record.RevealedRow;
 import gavel.rehearsal.workload.AccountRow;
+import gavel.rehearsal.workload.BidRow;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,14 +85,15 @@ final class Aftermath {
     }
 
     /** Asks, as a bidder would, what became of each row that has no receipt. */
-    List<HistoryRow> finalAnswers(List<HistoryRow> history, SealedRows sealed, CertifiedResult result) {
+    List<HistoryRow> finalAnswers(
+            List<BidRow> bids, List<HistoryRow> history, SealedRows sealed, CertifiedResult result) {
         List<HistoryRow> answers = new ArrayList<>(history);
         IntStream.range(0, history.size())
                 .filter(i -> !history.get(i).acknowledged()
                         && !CERTAIN.contains(history.get(i).reason()))
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        i -> traders.bidder(slice.bids().get(i).account()).shard()))
+                        i -> traders.bidder(bids.get(i).account()).shard()))
                 .forEach((shard, positions) -> {
                     Entries entries =
                             Entries.concat(positions.stream().map(sealed::sent).toList());

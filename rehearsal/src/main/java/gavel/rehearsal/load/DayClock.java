@@ -39,7 +39,7 @@ public final class DayClock {
     }
 
     /** A validator's stamp as a time of this day. */
-    long stampUs(long stampNs) {
+    public long stampUs(long stampNs) {
         return Math.floorDiv(stampNs - closeNs, 1000);
     }
 

@@ -17,18 +17,23 @@ import gavel.rehearsal.check.Timeline;
 import gavel.rehearsal.record.BalanceRow;
 import gavel.rehearsal.record.DayRecord;
 import gavel.rehearsal.record.HistoryRow;
-import gavel.rehearsal.record.ReadRow;
 import gavel.rehearsal.record.ResultRow;
+import gavel.rehearsal.record.RevealedRow;
+import gavel.rehearsal.traders.Doubts;
+import gavel.rehearsal.traders.RealAccounts;
+import gavel.rehearsal.workload.BidRow;
 import gavel.rehearsal.workload.Day;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.rehearsal.workload.Workload;
 import gavel.wire.Digest;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -37,9 +42,11 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The bidders of one slice of a day's accounts, and the reader that finds out how their day ended. */
 public final class LoadHost implements AutoCloseable {
@@ -66,6 +73,11 @@ public final class LoadHost implements AutoCloseable {
     private final Traders traders;
     private final Slicer.Share share;
     private final Optional<GreedyAccounts> greedy;
+    private final Optional<RealAccounts> real;
+
+    /** The rows that are sealed beforehand, which on a bare day are all. */
+    private final List<BidRow> raw;
+
     private final int index;
     private final int count;
     private final boolean noLinks;
@@ -77,20 +89,30 @@ public final class LoadHost implements AutoCloseable {
             Workload workload,
             Cluster cluster,
             Traders traders,
+            String auction,
             int index,
             int count,
             boolean ownConnections,
-            boolean noLinks) {
+            boolean noLinks)
+            throws IOException {
         Group.warmUp();
         this.noLinks = noLinks;
         this.traders = traders;
         this.index = index;
         this.count = count;
         share = Slicer.share(workload, cluster, index, count);
+        Function<BidRow, TraderKind> senders = slice().senders();
+        Map<Boolean, List<BidRow>> byIsRaw = slice().bids().stream()
+                .collect(Collectors.partitioningBy(bid -> senders.apply(bid) == TraderKind.NONE));
+        raw = byIsRaw.getOrDefault(true, List.of());
+        real = workload.isReal()
+                ? Optional.of(
+                        new RealAccounts(slice(), byIsRaw.getOrDefault(false, List.of()), cluster, traders, auction))
+                : Optional.empty();
         int cores = Runtime.getRuntime().availableProcessors();
         int threads = ownConnections
                 ? Math.clamp(Math.ceilDiv(busiestSecond(share.slice()), REQUESTS_PER_LOOP), 1, cores)
-                : Math.clamp(share.slice().bids().size() / 100_000, 1, Math.max(1, cores / 4));
+                : Math.clamp(raw.size() / 100_000, 1, Math.max(1, cores / 4));
         network = new Network(cluster, threads);
         List<Client> shared = IntStream.range(0, ownConnections ? 0 : threads)
                 .mapToObj(_ -> network.client(cluster.size()))
@@ -169,22 +191,14 @@ public final class LoadHost implements AutoCloseable {
         // From here on the clients open their spare connections.
         IntFunction<Bidding> biddings = biddings(auction, listing.closeNs());
         SealedRows sealed = new SealedRows(
-                new Sealer(cluster, auction), listing.closeNs(), traders, slice().bids(), share.sources(), !noLinks);
+                new Sealer(cluster, auction), listing.closeNs(), traders, raw, share.sources(), !noLinks);
         if (count > 1) {
             var _ = sealed.done()
                     .thenRun(() -> progress.accept(
                             "Sealed with %d s to spare.".formatted((day.opensMs() - clock.nowMs()) / 1000)));
         }
-        Replay replay = new Replay(slice().bids(), sealed, biddings, cluster.size(), clock);
-        try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock);
-                CommandMachines machines = new CommandMachines(cluster)) {
-            Reads reads = new Reads(
-                    slice(),
-                    traders,
-                    machines,
-                    account -> Objects.requireNonNull(clientOfAccount.get(account)),
-                    observer.client().reader().auction(auction.toString()),
-                    clock);
+        Replay replay = new Replay(raw, sealed, biddings, cluster.size(), clock);
+        try (ResultWatch watch = new ResultWatch(observer.client(), listing, clock)) {
             IntStream.rangeClosed(1, cluster.size()).filter(this::watches).forEach(watch::watch);
             // Or the first collections of the day would copy every sealed bid, and hold up receipts meanwhile.
             collectAt(clock, day.opensMs() - COLLECT_BEFORE_OPENING_MS);
@@ -194,7 +208,10 @@ public final class LoadHost implements AutoCloseable {
             // On one core the compiler would otherwise take half of it from a burst.
             var _ = sealed.done().thenRun(() -> Niceness.setFor("C2 Compiler", COMPILER_NICENESS));
             greedy.ifPresent(accounts -> accounts.start(listing, clock));
-            replay.run(day.endsMs(), reads);
+            Optional<FutureTask<RealAccounts.Played>> playing =
+                    real.map(accounts -> new FutureTask<>(() -> accounts.play(clock, progress)));
+            playing.ifPresent(Thread.ofPlatform().name("traders").daemon()::start);
+            replay.run(day.endsMs());
             if (index >= cluster.size()) {
                 // It needs the whole result only for its checks, which must not hold up the hosts that time it.
                 watch.awaitOneLot(day.endsMs());
@@ -203,10 +220,12 @@ public final class LoadHost implements AutoCloseable {
             }
             List<ResultRow> results = watch.await(timeline.call().runningAtEnd(), day.endsMs());
             Optional<CertifiedResult> result = watch.result();
-            List<ReadRow> readRows = reads.finish();
+            long resultUs = clock.nowUs();
+            Optional<RealAccounts.Played> played =
+                    playing.isPresent() ? Optional.of(playing.get().get()) : Optional.empty();
             List<HistoryRow> history = replay.history();
             Aftermath after = new Aftermath(observer.client(), exchange, slice(), traders, clock);
-            List<HistoryRow> answers = result.map(known -> after.finalAnswers(history, sealed, known))
+            List<HistoryRow> answers = result.map(known -> after.finalAnswers(raw, history, sealed, known))
                     .orElse(history);
             Thread.sleep(count > 1 && index < cluster.size() ? COURTESY_MS : 0);
             if (listing.isConfidential() && result.isPresent()) {
@@ -215,17 +234,31 @@ public final class LoadHost implements AutoCloseable {
             }
             // Bidders that dialled round the day's faults may hold every file that this process can open.
             clientOfAccount.values().stream().distinct().forEach(Client::close);
+            real.ifPresent(RealAccounts::hangUp);
             // Balances come a page to a round trip, which leaves the processor to the revealed set.
             FutureTask<List<BalanceRow>> balances = new FutureTask<>(() -> after.balances(result, earlierCharges));
             Thread.startVirtualThread(balances);
+            List<RevealedRow> revealed = result.map(after::revealed).orElse(List.of());
+            if (played.isEmpty()) {
+                return new DayRecord(answers, revealed, results, balances.get(), List.of(), null);
+            }
+            List<HistoryRow> all = Stream.concat(answers.stream(), played.get().history().stream())
+                    .sorted(Comparator.comparingInt(HistoryRow::row))
+                    .toList();
             return new DayRecord(
-                    answers, result.map(after::revealed).orElse(List.of()), results, balances.get(), readRows);
+                    result.isPresent() ? Doubts.settled(slice(), all, revealed, resultUs) : all,
+                    revealed,
+                    results,
+                    balances.get(),
+                    played.get().awards(),
+                    played.get().effort());
         }
     }
 
     @Override
     public void close() {
         greedy.ifPresent(GreedyAccounts::close);
+        real.ifPresent(RealAccounts::close);
         network.close();
     }
 

@@ -175,6 +175,27 @@ public final class Observer implements AutoCloseable {
                                 auction + "-" + credits.getFirst().account(), credits))));
     }
 
+    /** Gives accounts that have one day's funds those of the next. */
+    public void changeFunds(SigningKey exchange, String reference, List<AccountRow> from, List<AccountRow> to) {
+        for (int sign : List.of(1, -1)) {
+            IntStream.range(0, to.size())
+                    .filter(i -> Long.signum(to.get(i).funds() - from.get(i).funds()) == sign)
+                    .mapToObj(i -> new Instruction.Transfer(
+                            to.get(i).name(),
+                            new Money(Math.abs(to.get(i).funds() - from.get(i).funds()))))
+                    .gather(Gatherers.windowFixed(ACCOUNTS_PER_ORDER))
+                    .forEach(transfers -> {
+                        String unique =
+                                reference + "-funds-" + transfers.getFirst().account();
+                        require(client.exchange(exchange)
+                                .order(
+                                        sign > 0
+                                                ? new Instruction.Credit(unique, transfers)
+                                                : new Instruction.PayOut(unique, transfers)));
+                    });
+        }
+    }
+
     public void list(SigningKey exchange, Listing listing, List<LotRow> lots) {
         require(client.exchange(exchange)
                 .list(

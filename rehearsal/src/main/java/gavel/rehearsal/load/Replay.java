@@ -42,11 +42,6 @@ final class Replay {
         }
     }
 
-    /** Hears of the rows that one account sends in one instant, on the replay's thread. */
-    interface Listener {
-        void sent(BidRow first, List<Digest> slots, List<CompletableFuture<Fate>> fates);
-    }
-
     private final List<BidRow> bids;
     private final SealedRows sealed;
     private final IntFunction<Bidding> biddingOfAccount;
@@ -76,12 +71,11 @@ final class Replay {
     }
 
     /** Returns once every row has its answer, or at {@code endsMs}. */
-    void run(long endsMs, Listener listener) throws InterruptedException {
+    void run(long endsMs) throws InterruptedException {
         for (int from = 0, to; from < bids.size() && bids.get(from).atMs() <= endsMs; from = to) {
             to = endOfRun(from);
             clock.sleepUntilMs(bids.get(from).atMs());
-            List<CompletableFuture<Fate>> fates = send(from, to);
-            listener.sent(bids.get(from), sealed.slots(from, to), fates);
+            send(from, to);
         }
         var _ = unanswered.await(endsMs - clock.nowMs(), TimeUnit.MILLISECONDS);
     }
@@ -103,7 +97,7 @@ final class Replay {
         return to;
     }
 
-    private List<CompletableFuture<Fate>> send(int from, int to) {
+    private void send(int from, int to) {
         Bidding bidding = biddingOfAccount.apply(bids.get(from).account());
         List<Prepared> sound = IntStream.range(from, to)
                 .filter(sealed::mayLink)
@@ -134,7 +128,6 @@ final class Replay {
                 resend(bidding, sealed.entry(i));
             }
         }
-        return fates;
     }
 
     /** Commits a set once all its rows have receipts. If one gets none, the whole set is refused. */

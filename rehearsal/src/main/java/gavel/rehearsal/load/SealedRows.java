@@ -130,11 +130,6 @@ final class SealedRows {
         return slots[position];
     }
 
-    /** Of rows that {@link #entry} has given. */
-    List<Digest> slots(int from, int to) {
-        return Arrays.asList(slots).subList(from, to);
-    }
-
     /** A row is dated when it falls due, as a trader's is, and above the earlier rows of its line. */
     private Revision[] revisions(long closeNs) {
         Map<BidRow.LineId, Revision> latest = new HashMap<>();

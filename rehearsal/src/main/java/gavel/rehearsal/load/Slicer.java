@@ -3,6 +3,7 @@ package gavel.rehearsal.load;
 import gavel.protocol.Cluster;
 import gavel.rehearsal.check.Slice;
 import gavel.rehearsal.workload.BidRow;
+import gavel.rehearsal.workload.TraderKind;
 import gavel.rehearsal.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Divides a day's accounts among load hosts. */
 final class Slicer {
+    /** A real trader's connections and awards cost its host about as much as so many rows. */
+    private static final int TRADER_WEIGHT = 40;
+
     private Slicer() {}
 
     /**
@@ -51,7 +55,10 @@ final class Slicer {
                 .toArray();
         long[] weights = new long[shards.length];
         // A greedy account seals few of its bids, and sends each to every validator.
-        Arrays.setAll(weights, account -> 1L + workload.accounts().get(account).greedyBids());
+        Arrays.setAll(
+                weights,
+                account -> (workload.accounts().get(account).trader() == TraderKind.NONE ? 1L : TRADER_WEIGHT)
+                        + workload.accounts().get(account).greedyBids());
         if (count > 1) {
             workload.bids().forEach(bid -> weights[bid.account()]++);
         }

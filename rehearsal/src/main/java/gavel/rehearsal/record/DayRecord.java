@@ -2,6 +2,7 @@ package gavel.rehearsal.record;
 
 import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
+import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.files.Spellings;
 import gavel.rehearsal.record.HistoryRow.Answer;
 import gavel.rehearsal.record.ResultRow.Outcome;
@@ -12,14 +13,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The record of a day, or of one slice of its accounts. */
+/** The record of a day, or of one slice of its accounts. Only real traders have awards and an effort. */
 public record DayRecord(
         List<HistoryRow> history,
         List<RevealedRow> revealed,
         List<ResultRow> results,
         List<BalanceRow> balances,
-        List<ReadRow> reads) {
+        List<AwardRow> awards,
+        @Nullable Effort effort) {
     private static final List<String> HISTORY =
             List.of("row", "slot", "sent_us", "answered_us", "answer", "reason", "stamp_us", "order");
     private static final List<String> REVEALED =
@@ -27,9 +32,7 @@ public record DayRecord(
     private static final List<String> RESULTS =
             List.of("validator", "lot", "seen_us", "outcome", "slot", "account", "price", "asked", "sold");
     private static final List<String> BALANCES = List.of("account", "free", "held", "charged");
-    private static final List<String> READS = List.of("row", "when", "sent_us", "answered_us", "answer", "missing");
-    private static final Spellings<ReadRow.When> WHENS = new Spellings<>(ReadRow.When.class);
-    private static final Spellings<ReadRow.Answer> READ_ANSWERS = new Spellings<>(ReadRow.Answer.class);
+    private static final List<String> AWARDS = List.of("account", "seen_us", "charge", "slots");
     private static final Spellings<Answer> ANSWERS = new Spellings<>(Answer.class);
     private static final Spellings<Status> STATUSES = new Spellings<>(Status.class);
     private static final Spellings<Outcome> OUTCOMES = new Spellings<>(Outcome.class);
@@ -44,9 +47,12 @@ public record DayRecord(
                         BALANCES,
                         row -> new BalanceRow(
                                 row.text("account"), row.whole("free"), row.whole("held"), row.whole("charged"))),
-                Files.exists(dir.resolve("reads.csv"))
-                        ? CsvReader.list(dir.resolve("reads.csv"), READS, DayRecord::readRow)
-                        : List.of());
+                Files.exists(dir.resolve("awards.csv"))
+                        ? CsvReader.list(dir.resolve("awards.csv"), AWARDS, DayRecord::awardRow)
+                        : List.of(),
+                Files.exists(dir.resolve("effort.json"))
+                        ? JsonFiles.read(dir.resolve("effort.json"), Effort.class)
+                        : null);
     }
 
     public void write(Path dir) throws IOException {
@@ -62,7 +68,7 @@ public record DayRecord(
                         row.answer() == Answer.UNKNOWN ? null : row.answeredUs(),
                         row.answer(),
                         row.reason(),
-                        row.acknowledged() ? row.stampUs() : null,
+                        row.hasReceipt() ? row.stampUs() : null,
                         row.order()));
         CsvWriter.write(
                 dir.resolve("revealed.csv"),
@@ -115,21 +121,29 @@ public record DayRecord(
                 balances,
                 (row, out) -> out.row(row.account(), row.free(), row.held(), row.charged()));
         CsvWriter.write(
-                dir.resolve("reads.csv"),
-                READS,
-                reads,
-                (row, out) ->
-                        out.row(row.row(), row.when(), row.sentUs(), row.answeredUs(), row.answer(), row.missing()));
+                dir.resolve("awards.csv"),
+                AWARDS,
+                awards,
+                (row, out) -> out.row(
+                        row.account(),
+                        row.seenUs(),
+                        row.charge(),
+                        row.slots().stream().map(Digest::toString).collect(Collectors.joining(" "))));
+        Files.deleteIfExists(dir.resolve("effort.json"));
+        if (effort != null) {
+            JsonFiles.write(dir.resolve("effort.json"), effort);
+        }
     }
 
-    private static ReadRow readRow(CsvReader.Row row) {
-        return new ReadRow(
-                (int) row.whole("row"),
-                row.word("when", WHENS),
-                row.whole("sent_us"),
-                row.whole("answered_us"),
-                row.word("answer", READ_ANSWERS),
-                (int) row.whole("missing"));
+    private static AwardRow awardRow(CsvReader.Row row) {
+        return new AwardRow(
+                row.text("account"),
+                row.whole("seen_us"),
+                row.whole("charge"),
+                Stream.of(row.text("slots").split(" "))
+                        .filter(slot -> !slot.isEmpty())
+                        .map(Digest::fromHex)
+                        .toList());
     }
 
     private static HistoryRow historyRow(CsvReader.Row row) {

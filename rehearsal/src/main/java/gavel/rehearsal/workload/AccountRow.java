@@ -6,19 +6,8 @@ package gavel.rehearsal.workload;
  * @param greedyBids how many bids with no deposit it sends to every validator. They are no rows of {@code bids.csv}
  * @param greedyFromMs when it begins. It sends them at one rate from then until the close
  */
-public record AccountRow(String name, long funds, int greedyBids, int greedyFromMs, Reading reading) {
+public record AccountRow(String name, long funds, int greedyBids, int greedyFromMs, TraderKind trader) {
     private static final int MOST_GREEDY_BIDS = 10_000_000;
-
-    /** How it reads its entries from a quorum before and after a bid. */
-    public enum Reading {
-        NONE,
-
-        /** Over the connections that it keeps. */
-        PROGRAM,
-
-        /** Over new connections for each pair of reads. */
-        COMMAND
-    }
 
     public AccountRow {
         if (greedyBids < 0 || greedyBids > MOST_GREEDY_BIDS) {
@@ -27,10 +16,13 @@ public record AccountRow(String name, long funds, int greedyBids, int greedyFrom
         if (greedyBids > 0 && greedyFromMs >= 0) {
             throw new IllegalArgumentException("a greedy account must begin before the close");
         }
+        if (greedyBids > 0 && trader != TraderKind.NONE) {
+            throw new IllegalArgumentException("a greedy account can have no trader");
+        }
     }
 
     public AccountRow(String name, long funds, int greedyBids, int greedyFromMs) {
-        this(name, funds, greedyBids, greedyFromMs, Reading.NONE);
+        this(name, funds, greedyBids, greedyFromMs, TraderKind.NONE);
     }
 
     public AccountRow(String name, long funds) {

@@ -68,6 +68,10 @@ public record BidRow(
         return flaw == Flaw.NONE || flaw == Flaw.RESEND;
     }
 
+    public boolean saysTheSame(BidRow other) {
+        return amount == other.amount && deposit == other.deposit && quantity == other.quantity;
+    }
+
     public long atUs() {
         return atMs * 1000L;
     }

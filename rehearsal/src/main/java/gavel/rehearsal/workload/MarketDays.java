@@ -61,8 +61,7 @@ public final class MarketDays {
         int[] rows = new int[lots];
         for (int desk = 0; desk < desks; desk++) {
             AccountRow old = accounts.get(desk);
-            accounts.set(
-                    desk, new AccountRow(old.name(), desk % 10 == 1 ? old.funds() : 1L << 50, 0, 0, old.reading()));
+            accounts.set(desk, new AccountRow(old.name(), desk % 10 == 1 ? old.funds() : 1L << 50, 0, 0, old.trader()));
         }
         IntStream.range(0, desks * rowsPerBook).forEach(place -> rows[place % lots]++);
         Workload.Bids bids = each -> {

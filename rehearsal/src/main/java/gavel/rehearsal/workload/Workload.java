@@ -6,7 +6,6 @@ import gavel.rehearsal.files.CsvReader;
 import gavel.rehearsal.files.CsvWriter;
 import gavel.rehearsal.files.JsonFiles;
 import gavel.rehearsal.files.Spellings;
-import gavel.rehearsal.workload.AccountRow.Reading;
 import gavel.rehearsal.workload.BidRow.Flaw;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,11 +23,11 @@ import java.util.function.Predicate;
 public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bids bids, List<Fault> faults) {
     private static final List<String> LOT_COLUMNS = List.of("lot", "reserve", "quantity", "minutes");
     private static final List<String> ACCOUNT_COLUMNS =
-            List.of("account", "funds", "greedy_bids", "greedy_from_ms", "reads");
+            List.of("account", "funds", "greedy_bids", "greedy_from_ms", "trader");
     private static final List<String> BID_COLUMNS =
             List.of("at_ms", "account", "lot", "amount", "deposit", "flaw", "line", "quantity", "set");
     private static final Spellings<Flaw> FLAWS = new Spellings<>(Flaw.class);
-    private static final Spellings<Reading> READINGS = new Spellings<>(Reading.class);
+    private static final Spellings<TraderKind> TRADERS = new Spellings<>(TraderKind.class);
 
     /** The rows in order, the same each time they are asked for. */
     public interface Bids {
@@ -70,7 +68,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         row.cents("funds"),
                         Math.clamp(row.wholeOr("greedy_bids", 0), -1, Integer.MAX_VALUE),
                         row.text("greedy_from_ms").isEmpty() ? 0 : millis(row, "greedy_from_ms"),
-                        row.word("reads", READINGS)));
+                        row.word("trader", TRADERS)));
         Path file = dir.resolve("bids.csv");
         Recipe recipe = day.recipe();
         Bids bids = recipe != null && !Files.exists(file)
@@ -80,28 +78,16 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
         return new Workload(day, lots, accounts, bids, Fault.read(dir.resolve("faults.csv"), day.validators()));
     }
 
+    /** Whether any account runs the product's own trader. */
+    public boolean isReal() {
+        return accounts.stream().anyMatch(account -> account.trader() != TraderKind.NONE);
+    }
+
     /** This day with more accounts, each like {@code model} and named after it with a number. */
     public Workload plusAccounts(int count, AccountRow model) {
         List<AccountRow> all = new ArrayList<>(accounts);
         for (int i = 1; i <= count; i++) {
             all.add(new AccountRow(model.name() + "-" + i, model.funds(), model.greedyBids(), model.greedyFromMs()));
-        }
-        return new Workload(day, lots, all, bids, faults);
-    }
-
-    /** This day with about those percentages of its accounts reading as programs and as commands do. */
-    public Workload withReads(double programPercent, double commandPercent, long seed) {
-        if (!(programPercent >= 0 && commandPercent >= 0 && programPercent + commandPercent <= 100)) {
-            throw new IllegalArgumentException("from 0 to 100 percent of the accounts can read");
-        }
-        SplittableRandom random = new SplittableRandom(seed).split();
-        List<AccountRow> all = new ArrayList<>();
-        for (AccountRow old : accounts) {
-            double draw = random.nextDouble(100);
-            Reading reading = draw < programPercent
-                    ? Reading.PROGRAM
-                    : draw < programPercent + commandPercent ? Reading.COMMAND : Reading.NONE;
-            all.add(new AccountRow(old.name(), old.funds(), old.greedyBids(), old.greedyFromMs(), reading));
         }
         return new Workload(day, lots, all, bids, faults);
     }
@@ -170,7 +156,7 @@ public record Workload(Day day, List<LotRow> lots, List<AccountRow> accounts, Bi
                         account.funds(),
                         account.isGreedy() ? account.greedyBids() : null,
                         account.isGreedy() ? account.greedyFromMs() : null,
-                        account.reading()));
+                        account.trader()));
         Fault.write(dir.resolve("faults.csv"), faults);
     }
 

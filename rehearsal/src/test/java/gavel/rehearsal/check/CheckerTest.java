@@ -134,18 +134,44 @@ class CheckerTest {
     }
 
     @Test
-    void aQuorumsReadMustShowEveryRowThatHadAReceipt() throws IOException {
-        files.put("reads.csv", """
-                row,when,sent_us,answered_us,answer,missing
-                1,before,-8000000,-7980000,quorum,0
-                1,after,-7950000,-2950000,too_few,1
-                """);
-        expect();
-        assertThat(verdict().readsBefore().rushWaitMs()).isCloseTo(20, within(0.1));
-        assertThat(verdict().readsAfter().tooFew()).isOne();
+    void aTradersAwardsMustBeWhatItWon() throws IOException {
+        files.put("accounts.csv", "account,funds,trader\nann,1000,program\nbob,1000,\ncy,150,\n");
+        expect(Promise.PROGRESS);
 
-        change("reads.csv", "too_few", "quorum");
+        files.put("awards.csv", "account,seen_us,charge,slots\nann,1000000,70,#1\n");
+        expect();
+        assertThat(verdict().real().awards().allMs()).isCloseTo(200, within(1.0));
+        assertThat(verdict().real().traders().get("program").instructions()).isOne();
+
+        change("awards.csv", "70,#1", "70,#2");
+        expect(Promise.WINNER);
+        change("awards.csv", "70,#2", "69,#1");
+        expect(Promise.WINNER);
+    }
+
+    @Test
+    void aTraderThatIsToldThatItsNewBidStoodAlready() throws IOException {
+        change("history.csv", "-6900000,acknowledged,,-6990000,b", "-6900000,acknowledged,stood,,");
+        change("revealed.csv", "east,#2,bob,70,100,-6990000,b,lost\n", "");
         expect(Promise.SAVED);
+    }
+
+    @Test
+    void aTraderThatIsToldThatNothingWasSentOfABidThatCounts() throws IOException {
+        change(
+                "history.csv",
+                "#2,-7000000,-6900000,acknowledged,,-6990000,b",
+                "#0,-7000000,-6900000,refused,not_sent,,");
+        expect(Promise.SAVED, Promise.PROGRESS);
+    }
+
+    @Test
+    void aColdCommandIsTimelyOnlyTwoSecondsBeforeTheClose() throws IOException {
+        files.put("accounts.csv", "account,funds,trader\nann,1000,\nbob,1000,command\ncy,150,\n");
+        assertThat(verdict().missedBids()).isZero();
+
+        change("bids.csv", "-1500,bob", "-2000,bob");
+        assertThat(verdict().missedBids()).isOne();
     }
 
     @Test
@@ -448,7 +474,10 @@ class CheckerTest {
                             .toList(),
                     whole.results(),
                     whole.balances(),
-                    names.contains("ann") ? whole.reads() : List.of());
+                    whole.awards().stream()
+                            .filter(row -> names.contains(row.account()))
+                            .toList(),
+                    null);
             JsonFiles.write(dir.resolve("findings.json"), SliceCheck.run(slice, part, timeline, 1, 1));
             findings.add(JsonFiles.read(dir.resolve("findings.json"), Findings.class));
         }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -62,6 +63,22 @@ class WorkloadTest {
     }
 
     @Test
+    void theRealDayHasItsStatedTraders() {
+        Workload day = RealTraders.of(StandardDay.make(Recipe.standard(1, 7), 21, 14, Scenario.CALM), 7);
+
+        assertThat(day.accounts().stream().collect(Collectors.groupingBy(AccountRow::trader, Collectors.counting())))
+                .isEqualTo(Map.of(
+                        TraderKind.PROGRAM,
+                        28_000L,
+                        TraderKind.DESK,
+                        10_000L,
+                        TraderKind.COMMAND,
+                        1_950L,
+                        TraderKind.PROCESS,
+                        50L));
+    }
+
+    @Test
     void theAskedShareIsUnopenable() {
         List<BidRow> bids = StandardDay.make(new Recipe(0.02, 7, 20_000, false, 0, 0, 0, 10), 21, 14, Scenario.CALM)
                 .bids()
@@ -106,8 +123,8 @@ class WorkloadTest {
     @ParameterizedTest
     @EnumSource
     void aDayReadsBackAsItWasWritten(Scenario scenario) throws IOException {
-        Workload written = StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario)
-                .withReads(20, 20, 1);
+        Workload written =
+                RealTraders.of(StandardDay.make(new Recipe(0.001, 1, 20_000, false, 5, 2, 10, 3), 21, 14, scenario), 1);
         written.write(dir.resolve("whole"));
         written.writeWithoutBids(dir.resolve("recipe"));
 

@@ -1,0 +1,78 @@
+package gavel.rehearsal.traders;
+
+import gavel.client.ClusterException;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Award;
+import gavel.client.trader.Bids;
+import gavel.client.trader.NotSent;
+import gavel.client.trader.Trader;
+import gavel.rehearsal.workload.BidRow;
+import gavel.rehearsal.workload.TraderKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** An account that runs a cold command for each instruction. Nothing but its folder lasts from one to the next. */
+final class Commands implements Account {
+    private static final CompletableFuture<Told> NO_COMMAND = CompletableFuture.completedFuture(Told.NOTHING);
+
+    private final Floor floor;
+    private final AccountFolder folder;
+    private final Optional<Launcher> launcher;
+
+    /** Nobody changes a bid while the command that gave it is still running. Commands for other bids do overlap. */
+    private final Map<BidRow.LineId, CompletableFuture<Told>> latest = new HashMap<>();
+
+    /** With a launcher, its bids start real processes. */
+    Commands(Floor floor, AccountFolder folder, Optional<Launcher> launcher) {
+        this.floor = floor;
+        this.folder = folder;
+        this.launcher = launcher;
+    }
+
+    @Override
+    public void getReady() {}
+
+    @Override
+    public List<CompletableFuture<Told>> give(List<Instruction> instructions) {
+        return instructions.stream()
+                .map(instruction -> {
+                    BidRow.LineId line = instruction.bid().lineId();
+                    CompletableFuture<Told> told =
+                            latest.getOrDefault(line, NO_COMMAND).thenApplyAsync(_ -> run(instruction), floor.threads);
+                    latest.put(line, told);
+                    return told;
+                })
+                .toList();
+    }
+
+    @Override
+    public List<Award> awards() {
+        return cold(trader -> trader.awards(floor.find(trader)));
+    }
+
+    private Told run(Instruction instruction) {
+        return launcher.filter(_ -> !instruction.bid().withdraws())
+                .map(real -> real.place(folder, instruction))
+                .orElseGet(() -> cold(trader -> Checked.give(() -> find(trader), instruction)));
+    }
+
+    private Bids find(Trader trader) {
+        try {
+            Bids bids = trader.bids(floor.find(trader));
+            bids.getReadyForOne();
+            return bids;
+        } catch (ClusterException e) {
+            throw e.isRefusal() ? e : new NotSent(e);
+        }
+    }
+
+    private <T> T cold(Function<Trader, T> command) {
+        try (Floor.Seat seat = floor.seat(TraderKind.COMMAND, folder.name())) {
+            return command.apply(new Trader(seat.client, AccountFolder.open(folder.path())));
+        }
+    }
+}
