@@ -8,14 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Exclusion;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.opening.Endorsement;
 import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +52,40 @@ class LateRefusalTest extends OnScriptedCluster {
         client.kept.getFirst().onAnswers(servers.receipts(Digest.ZERO, first.validator(), first.entries(), QUORUM));
 
         assertThat(fate).isCompletedWithValueMatching(Fate.Acknowledged.class::isInstance);
+    }
+
+    @Test
+    void oneValidatorWithAnExclusionSettlesALateBid() {
+        assertThat(requestsForALateBid(servers.cluster.overlap(), slot -> slot)).isEqualTo(1);
+    }
+
+    @Test
+    void anExclusionWithTooFewSignaturesOrOfAnotherSlotSettlesNothing() {
+        int overlap = servers.cluster.overlap();
+        assertThat(requestsForALateBid(overlap - 1, slot -> slot)).isEqualTo(1 + overlap);
+        connect();
+        assertThat(requestsForALateBid(overlap, _ -> Digest.ZERO)).isEqualTo(1 + overlap);
+    }
+
+    /** Only the first validator that is asked has a proof. */
+    private int requestsForALateBid(int signers, UnaryOperator<Digest> signedSlot) {
+        Entries entry = entry();
+        MerkleTree tree = Exclusion.tree(List.of(List.of(signedSlot.apply(entry.slot(Digest.ZERO, 0, 0)))));
+        Digest statement = Exclusion.statement(Digest.ZERO, 0, tree.root());
+        Exclusion proof = new Exclusion(
+                tree.path(0),
+                IntStream.rangeClosed(1, signers)
+                        .mapToObj(signer -> new Endorsement(
+                                signer, servers.identities.get(signer - 1).sign(statement)))
+                        .toList());
+        client.script = _ -> Answers.all(1, new Answers.Refused(Reason.CLOSED, 0))
+                .with(Optional.of(proof).filter(_ -> client.requests.size() == 1));
+        runUntilAfterClose(500);
+        CompletableFuture<Fate> fate = client.send(entry);
+        client.runMs(1_000);
+
+        assertThat(fate).isCompletedWithValue(new Fate.Refused(Reason.CLOSED));
+        return client.requests.size();
     }
 
     private CompletableFuture<Fate> refusedFrom(long afterCloseMs, boolean withNotice) {

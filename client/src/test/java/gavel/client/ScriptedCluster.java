@@ -118,7 +118,7 @@ public final class ScriptedCluster implements AutoCloseable {
     volatile Script script = _ -> {};
 
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final List<SigningKey> identities = new ArrayList<>();
+    final List<SigningKey> identities = new ArrayList<>();
     private final List<ChannelGroup> servers = new ArrayList<>();
     private final List<Integer> turns = new ArrayList<>();
 

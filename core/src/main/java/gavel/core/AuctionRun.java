@@ -2,6 +2,7 @@ package gavel.core;
 
 import gavel.core.bidding.Lanes;
 import gavel.core.close.Closing;
+import gavel.core.close.Exclusions;
 import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.DeferredStep;
 import gavel.core.host.Peer;
@@ -104,6 +105,10 @@ final class AuctionRun {
         auction.unlock().ifPresent(_ -> reach(Step.UNLOCK));
         opening.opened().ifPresent(_ -> reach(Step.AMOUNTS));
         auction.result().ifPresent(_ -> reach(Step.SETTLEMENT));
+    }
+
+    Exclusions exclusions() {
+        return closing.exclusions();
     }
 
     Opening opening() {

@@ -246,6 +246,12 @@ public final class Validator {
         intake.submit(auction, entries, sender, reply);
     }
 
+    /** Adds to what {@link #submit} has answered a proof that the late entries are late, if one can be had soon. */
+    public void proveLate(Digest auction, Entries entries, Answers answers, Consumer<Answers> reply) {
+        run(auction)
+                .ifPresentOrElse(run -> run.exclusions().prove(entries, answers, reply), () -> reply.accept(answers));
+    }
+
     /**
      * Replies with a receipt for each slot that has one here. Once there is a result, {@link #results} knows more.
      *

@@ -144,9 +144,10 @@ final class Bidding implements SimulatedClient.Front {
                 .mapToObj(i -> Objects.requireNonNull(byLeaf.get(entries.leaf(i))))
                 .toList();
         sender.notice().run();
-        door.validator().orElseThrow().submit(sale.id(), entries, sender, answers -> {
+        Validator validator = door.validator().orElseThrow();
+        validator.submit(sale.id(), entries, sender, answers -> {
             hear(door, bids, answers);
-            reply.accept(answers);
+            validator.proveLate(sale.id(), entries, answers, reply);
         });
     }
 

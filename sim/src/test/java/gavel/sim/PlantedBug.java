@@ -200,6 +200,12 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
             bug("a cut attested whatever its stamps cover", RECEIPTS_ARE_REVEALED)
                     .on("false_cuts")
                     .in("protocol.close.Cut", "&& points.get(above).stampNs() <= point.stampNs()", ""),
+            bug("an exclusion signed if any of its slots is late", RESULTS_MATCH_THE_MODEL)
+                    .on("false_cuts")
+                    .in(
+                            "core.close.Exclusions",
+                            "answers.late().count() == slots.size()",
+                            "answers.late().count() > 0"),
             bug("a cut attested with no certificates", REVEALED_WAS_CERTIFIED_IN_TIME)
                     .on("false_cuts")
                     .in("core.close.CutMaker", "!waiting.backing.isWhole() ||", ""),

@@ -46,7 +46,7 @@ public final class HttpErrands implements Errands {
         this.auction = auction;
         this.closeNs = closeNs;
         this.shard = shard;
-        this.url = Urls.entries(auction) + "?abridged=1";
+        this.url = Urls.entries(auction) + "?abridged=1&proveLate=1";
     }
 
     @Override

@@ -1,6 +1,8 @@
 package gavel.client.policy;
 
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Exclusion;
+import gavel.wire.Digest;
 import java.util.List;
 
 /** One delivery's part in one request to one validator. It keeps that validator's {@link Route} up to date. */
@@ -54,6 +56,19 @@ final class Attempt implements Errands.Listener {
     public void onFailure(boolean mayHaveArrived) {
         end();
         delivery.fail(this, mayHaveArrived);
+    }
+
+    /** Takes these parcels for late, and returns true, if the proof holds for them. */
+    boolean exclude(Exclusion proof, List<Parcel> late) {
+        Errands errands = delivery.errands;
+        List<Digest> slots = late.stream()
+                .map(parcel -> parcel.slot(errands.auction(), errands.shard()))
+                .toList();
+        boolean holds = proof.proves(routes.cluster(), errands.auction(), errands.shard(), slots);
+        if (holds) {
+            late.forEach(Parcel::exclude);
+        }
+        return holds;
     }
 
     /** Whether its answer took no longer than a calm validator's first notice does. */

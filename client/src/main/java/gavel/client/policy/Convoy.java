@@ -1,6 +1,7 @@
 package gavel.client.policy;
 
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Exclusion;
 import gavel.protocol.lane.CertifiedHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,6 +45,10 @@ final class Convoy implements Errands.Listener {
             onFailure(true);
             return;
         }
+        if (!answers.exclusion().stream().allMatch(proof -> exclude(proof, answers))) {
+            onFailure(true);
+            return;
+        }
         int from = 0;
         for (Part part : parts) {
             int to = from + part.parcels().size();
@@ -55,6 +60,15 @@ final class Convoy implements Errands.Listener {
     @Override
     public void onFailure(boolean mayHaveArrived) {
         parts.forEach(part -> part.listener().onFailure(mayHaveArrived));
+    }
+
+    /** Returns false if the proof is forged. */
+    private boolean exclude(Exclusion proof, Answers answers) {
+        List<Parcel> all =
+                parts.stream().flatMap(part -> part.parcels().stream()).toList();
+        return parts.getFirst()
+                .listener()
+                .exclude(proof, answers.late().mapToObj(all::get).toList());
     }
 
     /** Some of the answers, with only the certificates that they name. */

@@ -24,6 +24,7 @@ public final class Parcel {
     private final CompletableFuture<Fate> fate = new CompletableFuture<>();
     private Map<Reason, ValidatorSet> refusers = Map.of();
     private long refusedNs;
+    private boolean excluded;
 
     public Parcel(Entries entries, int index) {
         this(entries, index, false);
@@ -71,6 +72,15 @@ public final class Parcel {
         return entries.leaf(index);
     }
 
+    Digest slot(Digest auction, int shard) {
+        return entries.slot(auction, shard, index);
+    }
+
+    /** Enough validators have signed that the cut lacks it. */
+    void exclude() {
+        excluded = true;
+    }
+
     void refusedBy(int validator, Reason reason, long nowNs) {
         if (refusers.isEmpty()) {
             refusers = new EnumMap<>(Reason.class);
@@ -87,6 +97,9 @@ public final class Parcel {
      * only a part of an account's room, so it takes a quorum to say that there is none.
      */
     Optional<Reason> believedReason(Cluster cluster, long nowNs) {
+        if (excluded) {
+            return Optional.of(Reason.CLOSED);
+        }
         int forRoom = nowNs - refusedNs >= FOR_THE_REST_NS ? cluster.quorum() : cluster.size();
         for (Map.Entry<Reason, ValidatorSet> witnesses : refusers.entrySet()) {
             if (witnesses.getValue().size() >= (witnesses.getKey() == Reason.NO_ROOM ? forRoom : cluster.overlap())) {

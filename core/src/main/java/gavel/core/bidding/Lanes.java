@@ -267,6 +267,18 @@ public final class Lanes {
         lookups.ask(slots, open.getAsBoolean() ? Duration.ZERO : wait, sender, reply);
     }
 
+    /** Answers a peer as it would a client whose entries with these slots came after the close, or else not at all. */
+    public void askOfTheCut(int peer, List<Digest> slots, Consumer<Answers> reply) {
+        if (ended) {
+            lookups.holdEntries(slots.size(), new Sender(-peer, true), reply).ifPresent(held -> {
+                ClientRequest request = new ClientRequest(slots.size(), -peer, held);
+                for (int i = 0; i < slots.size(); i++) {
+                    lookups.askOfTheCut(slots.get(i), request.seat(i));
+                }
+            });
+        }
+    }
+
     /** Charges the sender for a message, or says that it should be dropped. */
     public boolean affords(int sender, BiddingMessage message) {
         return allowances.spend(sender, message);

@@ -44,6 +44,7 @@ public final class Closing {
     private final Listing listing;
     private final Lanes lanes;
     private final CutMaker cutMaker;
+    private final Exclusions exclusions;
     private final Map<Integer, Report> seals = new TreeMap<>();
     private @Nullable Cut reported;
     private boolean sealed;
@@ -59,6 +60,7 @@ public final class Closing {
         this.listing = listing;
         this.lanes = lanes;
         this.cutMaker = new CutMaker(self, auction, lanes.tips(), submit);
+        this.exclusions = new Exclusions(self, auction, lanes);
         this.sealed = SEALED.get(self.store(), auction).isPresent();
         SEALS.scan(self.store(), report -> seals.put(report.vote().validator(), report), auction);
     }
@@ -71,6 +73,10 @@ public final class Closing {
     /** Whether this process knows that the validator, which may be its own, has sealed while bidding has no cut. */
     public boolean hasSealed(int validator) {
         return !finished && (validator == self.validator() ? sealed : seals.containsKey(validator));
+    }
+
+    public Exclusions exclusions() {
+        return exclusions;
     }
 
     public Optional<Report> sealOf(int validator) {
@@ -122,6 +128,8 @@ public final class Closing {
             case CloseMessage.AskBacks it when !finished -> cutMaker.onAskBacks(sender, it.statements());
             case CloseMessage.Backs it when !finished -> cutMaker.onBacks(sender, it);
             case CloseMessage.AskBacks _, CloseMessage.Backs _ -> {}
+            case CloseMessage.AskExcluded it -> exclusions.onAsk(sender, it);
+            case CloseMessage.Excluded it -> exclusions.onExcluded(sender, it);
         }
     }
 

@@ -164,6 +164,11 @@ public enum Timer {
     /** How long a settled auction stays in memory, for slower peers and to finish its own revealed set. */
     LINGER(ofSeconds(10)),
 
+    /** Between a process's inquiries about late entries. */
+    EXCLUSION_ROUND(ofMillis(50)),
+    /** How long late entries wait for the peers' signatures. Their clients then ask others themselves. */
+    EXCLUSION_WAIT(ofMillis(400)),
+
     // Opening and tally
 
     /** Between the rounds in which an opening looks for work that is due. */

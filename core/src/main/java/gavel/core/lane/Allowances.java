@@ -44,7 +44,9 @@ public final class Allowances {
             case CloseMessage.Sealed sealed -> cost(sealed.report().claims());
             case CloseMessage.ProposeCut proposed -> Cut.MAX_LANES + proposed.points();
             case CloseMessage.AskBacks ask -> ask.statements().size() * ShardLimits.MESSAGE_COST;
-            case CloseMessage.Backs _ -> ShardLimits.SIGNATURE_COST;
+            case CloseMessage.AskExcluded ask ->
+                CloseMessage.AskExcluded.slots(ask.requests()) * ShardLimits.SIGNATURE_COST;
+            case CloseMessage.Backs _, CloseMessage.Excluded _ -> ShardLimits.SIGNATURE_COST;
             case CloseMessage.Attested attested -> cost(attested.proof().cut());
             case LaneMessage.AskTips _,
                     LaneMessage.Queued _,

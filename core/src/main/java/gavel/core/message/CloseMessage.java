@@ -3,6 +3,8 @@ package gavel.core.message;
 import gavel.crypto.sign.Signature;
 import gavel.protocol.Cluster;
 import gavel.protocol.Roster;
+import gavel.protocol.api.Exclusion;
+import gavel.protocol.api.Limits;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.close.Report;
@@ -13,7 +15,7 @@ import gavel.wire.Domain;
 import gavel.wire.Tag;
 import java.util.List;
 
-/** One auction's traffic inside a shard from the seal to the cut: reports, and the making of a cut from them. */
+/** One auction's traffic inside a shard from the seal to the cut: reports, the making of a cut from them, and the word that it lacks a late entry. */
 public sealed interface CloseMessage extends BiddingMessage {
     /** A sealed process's report. */
     @Tag(26)
@@ -78,6 +80,26 @@ public sealed interface CloseMessage extends BiddingMessage {
             return proof.auction();
         }
     }
+
+    /** Asks for the receiver's signature on an {@link Exclusion} of these clients' slots. */
+    @Tag(48)
+    record AskExcluded(Digest auction, List<List<Digest>> requests) implements CloseMessage {
+        public static final int MAX_SLOTS = 2 * Limits.ENTRIES;
+
+        public AskExcluded {
+            if (requests.isEmpty() || requests.stream().anyMatch(List::isEmpty) || slots(requests) > MAX_SLOTS) {
+                throw new IllegalArgumentException(
+                        "an exclusion has from 1 to " + MAX_SLOTS + " slots, and no empty leaf");
+            }
+        }
+
+        public static int slots(List<List<Digest>> requests) {
+            return requests.stream().mapToInt(List::size).sum();
+        }
+    }
+
+    @Tag(49)
+    record Excluded(Digest auction, Digest statement, Signature signature) implements CloseMessage {}
 
     private static void requireOneForEachReport(List<?> items) {
         if (items.size() > Roster.MAX_VALIDATORS) {

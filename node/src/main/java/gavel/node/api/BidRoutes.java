@@ -64,6 +64,9 @@ final class BidRoutes {
             metrics.received(entries.count());
             Consumer<Answers> reply =
                     answers -> answer(request, entries, abridged ? answers.abridged() : answers, arrivedNs);
+            Consumer<Answers> proving = request.number("proveLate", 1).orElse(0) == 1
+                    ? answers -> backend.validator().proveLate(auction, entries, answers, reply)
+                    : reply;
             long expectedMs = expectedMs();
             // A request that is sure to need every notice gets them in one packet, just when time is shortest.
             boolean isSlow = expectedMs > Timer.STRAIN.ms();
@@ -78,7 +81,7 @@ final class BidRoutes {
                                     auction,
                                     entries,
                                     sender(request, System.nanoTime() - arrivedNs, isSlow, keep),
-                                    reply))) {
+                                    proving))) {
                 for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
                     request.incoming().notice();
                 }

@@ -122,6 +122,10 @@ paths:
           in: query
           description: With 1, a path leaves out its highest siblings where the answer before it has the same.
           schema: {type: integer, minimum: 0, maximum: 1}
+        - name: proveLate
+          in: query
+          description: With 1, entries that are refused as `closed` come with an `exclusion` if the validator can get one within half a second.
+          schema: {type: integer, minimum: 0, maximum: 1}
         - name: withinMs
           in: query
           description: A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
@@ -798,6 +802,7 @@ components:
       required: [certificates, answers]
       properties:
         certificates: {type: array, items: {$ref: "#/components/schemas/CertifiedHeader"}}
+        exclusion: {$ref: "#/components/schemas/Exclusion"}
         answers: {type: array, items: {$ref: "#/components/schemas/Answers.Answer"}}
     Answers.Acknowledged:
       type: object
@@ -1148,11 +1153,23 @@ components:
         endedAt: {type: integer, format: int64}
         withdrawn: {type: array, items: {type: integer}}
         cancelled: {type: string}
+    Endorsement:
+      type: object
+      required: [validator, signature]
+      properties:
+        validator: {type: integer}
+        signature: {$ref: "#/components/schemas/Signature"}
     Entries:
       type: object
       required: [bytes]
       properties:
         bytes: {type: string, contentEncoding: base16}
+    Exclusion:
+      type: object
+      required: [path, endorsements]
+      properties:
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+        endorsements: {type: array, items: {$ref: "#/components/schemas/Endorsement"}}
     Form:
       type: string
       enum: [blinded, plain]

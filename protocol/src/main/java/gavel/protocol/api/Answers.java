@@ -2,18 +2,24 @@ package gavel.protocol.api;
 
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Receipt;
+import gavel.wire.Added;
 import gavel.wire.MerkleTree;
 import gavel.wire.Tag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * What one validator says of some entries or slots, in the order asked. Receipts from one batch share its certificate.
- * Only a receipt is proof; the rest is that validator's word.
+ * Only a receipt is proof, and an exclusion. The rest is that validator's word.
+ *
+ * @param exclusion of the {@link #late} entries. Only a client that asks for it gets one
  */
-public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) {
+public record Answers(
+        List<CertifiedHeader> certificates, @Added Optional<Exclusion> exclusion, List<Answer> answers) {
     public sealed interface Answer {}
 
     /**
@@ -41,6 +47,20 @@ public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) 
         }
     }
 
+    public Answers(List<CertifiedHeader> certificates, List<Answer> answers) {
+        this(certificates, Optional.empty(), answers);
+    }
+
+    public Answers with(Optional<Exclusion> proof) {
+        return new Answers(certificates, proof, answers);
+    }
+
+    /** The positions of the entries that are refused because the auction has closed. */
+    public IntStream late() {
+        return IntStream.range(0, answers.size())
+                .filter(i -> answers.get(i) instanceof Refused refused && refused.reason() == Reason.CLOSED);
+    }
+
     public static Answers all(int count, Answer answer) {
         return new Answers(List.of(), Collections.nCopies(count, answer));
     }
@@ -55,7 +75,7 @@ public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) 
         for (int i = brief.size() - 1; i > 0; i--) {
             rewrite(brief, i, MerkleTree.Path::abridged);
         }
-        return new Answers(certificates, brief);
+        return new Answers(certificates, exclusion, brief);
     }
 
     /** Undoes {@link #abridged}. */
@@ -64,7 +84,7 @@ public record Answers(List<CertifiedHeader> certificates, List<Answer> answers) 
         for (int i = 1; i < whole.size(); i++) {
             rewrite(whole, i, MerkleTree.Path::completed);
         }
-        return new Answers(certificates, whole);
+        return new Answers(certificates, exclusion, whole);
     }
 
     private static void rewrite(List<Answer> answers, int at, BinaryOperator<MerkleTree.Path> givenThePrevious) {

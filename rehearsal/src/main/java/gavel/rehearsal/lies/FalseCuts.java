@@ -27,7 +27,8 @@ import java.util.function.BiConsumer;
 
 /**
  * Reports nothing, attests every cut, and races the honest to the log with cuts of its own: the least that a quorum's
- * reports allow, or one that is short of that, backdated, or ends on a batch with no certificate.
+ * reports allow, or one that is short of that, backdated, or ends on a batch with no certificate. It also asks
+ * for signatures that the cut lacks an entry which it most likely has.
  */
 final class FalseCuts implements Deceit {
     private static final Cut NOTHING = new Cut(List.of());
@@ -37,6 +38,7 @@ final class FalseCuts implements Deceit {
     private final Forger forger;
     private final Map<Digest, Map<Integer, Cut>> reports = new HashMap<>();
     private final Map<Digest, BatchId> latestBatches = new HashMap<>();
+    private final Map<Digest, Digest> latestSlots = new HashMap<>();
     private final Map<Digest, Proposal> proposals = new HashMap<>();
 
     FalseCuts(Forger forger) {
@@ -57,7 +59,13 @@ final class FalseCuts implements Deceit {
         }
         switch (message) {
             case LaneMessage.Tick tick ->
-                tick.batch().ifPresent(batch -> latestBatches.put(tick.auction(), batch.id()));
+                tick.batch().ifPresent(batch -> {
+                    latestBatches.put(tick.auction(), batch.id());
+                    if (batch.entries().count() > 0) {
+                        latestSlots.put(tick.auction(), batch.entries().slot(tick.auction(), from.shard(), 0));
+                    }
+                });
+            case CloseMessage.Attested attested -> askToExclude(attested.auction());
             case CloseMessage.Sealed(var auction, var report)
             when !report.claims().equals(NOTHING) -> onReport(auction, from, report.claims());
             case CloseMessage.ProposeCut(var auction, var cut, var _) -> {
@@ -67,6 +75,14 @@ final class FalseCuts implements Deceit {
             }
             case CloseMessage.AttestCut attested -> onAttested(from, attested);
             default -> {}
+        }
+    }
+
+    private void askToExclude(Digest auction) {
+        Digest slot = latestSlots.get(auction);
+        if (slot != null) {
+            Message ask = new CloseMessage.AskExcluded(auction, List.of(List.of(Digest.ZERO), List.of(slot)));
+            forger.broadcast(ask);
         }
     }
 

@@ -12,11 +12,13 @@ import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
+import gavel.core.message.CloseMessage;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Money;
+import gavel.protocol.api.Exclusion;
 import gavel.protocol.close.Cut;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.StampedBatch;
@@ -70,7 +72,11 @@ public final class AuctionWatch {
     private final Map<Integer, List<StampedBatch>> cutBatches = new TreeMap<>();
     private final List<Bid> heads = new ArrayList<>();
     private final Set<Result> resultsChecked = new HashSet<>();
-    private final Set<Digest> late = new HashSet<>();
+    private final Map<Integer, Set<Digest>> lateInShard = new HashMap<>();
+
+    /** By the statement that would exclude them. */
+    private final Map<Digest, List<List<Digest>>> askedToExclude = new HashMap<>();
+
     private @Nullable NaiveTally model;
     private @Nullable Edition rules;
     private boolean cancelled;
@@ -143,13 +149,14 @@ public final class AuctionWatch {
 
     /** An honest validator has said that a well-signed entry is too late. */
     public void refuseAsLate(Bid bid) {
-        late.add(bid.slot());
+        lateInShard.computeIfAbsent(bid.shard(), _ -> new HashSet<>()).add(bid.slot());
         requireLateOutOfCut();
     }
 
     private void requireLateOutOfCut() {
         if (model != null) {
             for (int shard = 0; shard < cluster.shards(); shard++) {
+                Set<Digest> late = lateInShard.getOrDefault(shard, Set.of());
                 model.rows(shard)
                         .forEach(row -> RESULTS_MATCH_THE_MODEL.require(
                                 row.status() == Status.BAD_SIGNATURE || !late.contains(row.slot()),
@@ -208,6 +215,14 @@ public final class AuctionWatch {
     void sent(Machine from, BiddingMessage message, boolean honest) {
         lanes.sent(from, message);
         acks.get(from.peer().shard()).sent(from, message, honest);
+        if (message instanceof CloseMessage.AskExcluded ask) {
+            Digest root = Exclusion.tree(ask.requests()).root();
+            askedToExclude.put(Exclusion.statement(sale.id(), from.peer().shard(), root), ask.requests());
+        } else if (honest && message instanceof CloseMessage.Excluded word) {
+            Objects.requireNonNull(askedToExclude.get(word.statement()))
+                    .forEach(lateInShard.computeIfAbsent(from.peer().shard(), _ -> new HashSet<>())::addAll);
+            requireLateOutOfCut();
+        }
     }
 
     void requireReadable(int shard, List<Machine> honest) {
