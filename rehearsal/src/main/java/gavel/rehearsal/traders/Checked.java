@@ -59,7 +59,7 @@ final class Checked implements Caller {
         return switch (row.verdict()) {
             case DONE -> slot.equals(Digest.ZERO) ? Told.STOOD : Told.saved(slot, own.flatMap(OwnBid::rank));
             case UNCONFIRMED, OVERRIDDEN, WAITING -> Told.unconfirmed(slot);
-            case REFUSED, LEFT_OUT -> Told.refused("refused", slot);
+            case REFUSED, LEFT_OUT -> Told.refused(slot);
         };
     }
 }

@@ -1,6 +1,7 @@
 package gavel.rehearsal.traders;
 
 import gavel.client.trader.Consent;
+import gavel.client.trader.Put;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
@@ -17,6 +18,10 @@ record Instruction(BidRow bid, String lot) {
 
     String line() {
         return Long.toString(bid.line() == BidRow.OWN_LINE ? OWN_LINES + bid.row() : bid.line());
+    }
+
+    Put put() {
+        return bid.withdraws() ? Put.withdrawal(lot, line()) : Put.bid(wish());
     }
 
     Wish wish() {

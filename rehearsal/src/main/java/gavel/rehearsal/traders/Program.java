@@ -1,20 +1,22 @@
 package gavel.rehearsal.traders;
 
+import gavel.client.Futures;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
+import gavel.client.trader.Put;
+import gavel.client.trader.Saved;
 import gavel.client.trader.Trader;
 import gavel.protocol.api.AuctionInfo;
-import gavel.rehearsal.workload.BidRow;
+import gavel.protocol.lane.Receipt;
 import gavel.rehearsal.workload.TraderKind;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
-/** A program that stays up, and perhaps a desk beside it, which has the same folder and connections of its own. */
+/** A program that stays up and gives direct instructions, and perhaps a desk beside it, which has the same folder and connections of its own. */
 final class Program implements Account {
     private record Ready(AuctionInfo auction, Bids bids) {}
 
@@ -23,7 +25,9 @@ final class Program implements Account {
     private final Optional<DeskPage> page;
     private final CompletableFuture<Ready> ready = new CompletableFuture<>();
     private final AtomicLong answered = new AtomicLong();
-    private final Map<BidRow.LineId, CompletableFuture<?>> latest = new HashMap<>();
+
+    /** Instructions that fall due before the program is ready keep their order. */
+    private CompletableFuture<Ready> turn = ready;
 
     Program(Floor floor, AccountFolder folder, Optional<DeskPage> page) {
         this.floor = floor;
@@ -50,7 +54,15 @@ final class Program implements Account {
 
     @Override
     public List<CompletableFuture<Told>> give(List<Instruction> instructions) {
-        return instructions.stream().map(this::give).toList();
+        List<Put> rows = instructions.stream().map(Instruction::put).toList();
+        CompletableFuture<CompletableFuture<Saved>> given =
+                turn.thenApply(it -> it.bids().put(rows, Instruction.CONSENT));
+        turn = given.thenCompose(_ -> ready);
+        CompletableFuture<Saved> saved = given.thenCompose(it -> it).whenComplete((_, _) -> answered.incrementAndGet());
+        return IntStream.range(0, rows.size())
+                .mapToObj(i -> saved.handle(
+                        (it, failure) -> failure == null ? told(it.rows().get(i)) : Told.of(Futures.cause(failure))))
+                .toList();
     }
 
     @Override
@@ -58,10 +70,11 @@ final class Program implements Account {
         return trader.awards(ready.join().auction());
     }
 
-    private CompletableFuture<Told> give(Instruction instruction) {
-        CompletableFuture<Told> told = latest.getOrDefault(instruction.bid().lineId(), ready)
-                .thenApplyAsync(_ -> Checked.give(ready.join()::bids, instruction), floor.threads);
-        latest.put(instruction.bid().lineId(), told.thenRun(answered::incrementAndGet));
-        return told;
+    private static Told told(Saved.Row row) {
+        return switch (row.verdict()) {
+            case SAVED -> Told.saved(row.slot(), row.receipt().map(Receipt::rank));
+            case UNCONFIRMED -> Told.unconfirmed(row.slot());
+            case REFUSED -> Told.refused(row.slot());
+        };
     }
 }

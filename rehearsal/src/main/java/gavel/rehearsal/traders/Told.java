@@ -19,16 +19,16 @@ record Told(Answer answer, String reason, Digest slot, Optional<Rank> rank) {
     static final Told STOOD = new Told(Answer.ACKNOWLEDGED, HistoryRow.STOOD, Digest.ZERO, Optional.empty());
 
     /** For a mistake that the trader found, such as a lack of funds. */
-    static final Told STOPPED = refused("stopped", Digest.ZERO);
+    static final Told STOPPED = new Told(Answer.REFUSED, "stopped", Digest.ZERO, Optional.empty());
 
-    static final Told NOT_SENT = refused("not_sent", Digest.ZERO);
+    static final Told NOT_SENT = new Told(Answer.REFUSED, "not_sent", Digest.ZERO, Optional.empty());
 
     static Told saved(Digest slot, Optional<Rank> rank) {
         return new Told(Answer.ACKNOWLEDGED, "", slot, rank);
     }
 
-    static Told refused(String reason, Digest slot) {
-        return new Told(Answer.REFUSED, reason, slot, Optional.empty());
+    static Told refused(Digest slot) {
+        return new Told(Answer.REFUSED, "turned_away", slot, Optional.empty());
     }
 
     static Told unconfirmed(Digest slot) {
