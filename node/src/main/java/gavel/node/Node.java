@@ -10,6 +10,7 @@ import gavel.core.recovery.Recovery;
 import gavel.crypto.group.Group;
 import gavel.node.api.Api;
 import gavel.node.host.CoreThread;
+import gavel.node.host.CoresForReads;
 import gavel.node.host.ProcessHost;
 import gavel.node.host.Workers;
 import gavel.node.keys.KeyFolder;
@@ -99,8 +100,8 @@ public final class Node implements AutoCloseable {
             this.monitor = new Monitor(validator, core, network, store, site.log(Monitor.class));
             server.giveWayTo(monitor::takenBytes);
             core.thrift().exceptWhile(() -> monitor.closesWithin(Timer.WAVES_END.duration()));
-            server.restWhile(validator::receiptsTakeNs);
-            this.api = new Api(validator, core::arrive, monitor, metrics.bids(), requests);
+            server.budget().follow(new CoresForReads(workers, monitor::work));
+            this.api = new Api(validator, core::arrive, server.budget(), metrics.bids(), requests);
             closers.push(api::close);
             core.execute(validator::start);
             metrics.watch(monitor);
@@ -108,6 +109,7 @@ public final class Node implements AutoCloseable {
             metrics.watch(workers);
             metrics.watch(validator.self().closeTimes());
             metrics.watch(store, database.folder());
+            metrics.gauge("read_budget_cores", "The cores that reads and handshakes may use", server.budget()::cores);
             metrics.gauge("client_connections", "Open connections to the API", server::connections);
             metrics.gauge(
                     "client_connections_known",

@@ -8,8 +8,8 @@ import static gavel.node.api.Access.Audience.OWNER;
 import gavel.core.Validator;
 import gavel.node.port.HttpIncoming;
 import gavel.node.port.Incoming;
+import gavel.node.port.ReadBudget;
 import gavel.node.watch.BidMetrics;
-import gavel.node.watch.Monitor;
 import gavel.node.watch.Overload;
 import gavel.protocol.api.Urls;
 import io.vertx.core.http.HttpMethod;
@@ -18,7 +18,6 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,9 +32,6 @@ public final class Api implements AutoCloseable {
 
     private static final Incoming.SharedBody DESCRIPTION = new Incoming.SharedBody(description());
 
-    /** How long before a close strangers' large reads begin to give way. */
-    private static final Duration RUSH = Duration.ofMinutes(3);
-
     private final Backend backend;
     private final Access access;
     private final LaterBars laterBars;
@@ -49,10 +45,10 @@ public final class Api implements AutoCloseable {
      * @param core the validator's thread
      * @param filter says whether a route is to see a request. Rehearsals put their faults there
      */
-    public Api(Validator validator, Executor core, Monitor monitor, BidMetrics metrics, Predicate<Incoming> filter) {
+    public Api(Validator validator, Executor core, ReadBudget budget, BidMetrics metrics, Predicate<Incoming> filter) {
         this.onBusy = metrics::overloaded;
         this.filter = filter;
-        this.backend = new Backend(validator, core, () -> monitor.closesWithin(RUSH));
+        this.backend = new Backend(validator, core, budget);
         this.laterBars = new LaterBars(backend);
         OwnEntryRoute ownEntries = new OwnEntryRoute(backend, laterBars);
         AuctionRoutes auctions = new AuctionRoutes(backend);

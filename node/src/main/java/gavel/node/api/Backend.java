@@ -5,6 +5,7 @@ import gavel.core.host.Archived;
 import gavel.node.host.Niceness;
 import gavel.node.port.FairQueue;
 import gavel.node.port.HttpsServer;
+import gavel.node.port.ReadBudget;
 import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
@@ -17,15 +18,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * The threads behind the routes, each reached through a queue that is fair between connections. Readers get few of their
- * own, and short turns on the core's. The threads for arithmetic and the disk yield the processor. Shares, rows and exports have threads apart, so a crowd
- * that reads them delays neither bids nor the small reads that a bidder needs first. Around a close,
- * strangers get only a small part of such a thread.
+ * own, and short turns on the core's. Each queue of reads has a share of the {@link ReadBudget}. Shares, rows and exports
+ * have threads apart, so a crowd that reads them delays neither bids nor the small reads that a bidder needs first.
  */
 final class Backend implements AutoCloseable {
     private static final int POLL_MS = 50;
@@ -33,28 +32,37 @@ final class Backend implements AutoCloseable {
     static final Duration TURN = Duration.ofNanos(500_000);
     private static final int NICENESS = 10;
 
-    /** Share work has the same niceness, and a read's garbage and packets cost time at full priority. */
-    private static final int RESTS_PER_STRANGERS_WORK = 15;
-
     private final Validator validator;
     private final Executor coreThread;
     private final List<ExecutorService> pools = new ArrayList<>();
+    private final ReadBudget budget;
     private final FairQueue core;
-    private final FairQueue quick = readers("api-quick-", 1, 0);
-    private final FairQueue slow = readers("api-slow-", 2, NICENESS);
-    private final FairQueue bulk = readers("api-bulk-", 2, NICENESS);
-    private final FairQueue strangersBulk = readers("api-strangers-", 2, NICENESS);
-    private final Loads loads = new Loads(this, readers("api-loads-", 1, 0), readers("api-past-", 1, NICENESS));
-    private final ReadingThread signatures;
-    private final BooleanSupplier closeIsNear;
+    private final FairQueue orders;
+    private final FairQueue quick;
+    private final FairQueue slow;
+    private final FairQueue bulk;
+    private final FairQueue strangersBulk;
+    private final FairQueue signatures;
+    private final Loads loads;
+
     private volatile boolean recovered;
 
-    Backend(Validator validator, Executor coreThread, BooleanSupplier closeIsNear) {
-        this.closeIsNear = closeIsNear;
+    Backend(Validator validator, Executor coreThread, ReadBudget budget) {
         this.validator = validator;
         this.coreThread = coreThread;
-        this.core = queueForCore(TURN, HttpsServer.MOST_WAITING_READS);
-        this.signatures = readingThread("api-signatures-", HttpsServer.MOST_WAITING_READS);
+        this.budget = budget;
+        this.core = readsOnCore(TURN, HttpsServer.MOST_WAITING_READS);
+        this.orders = queueForCore(TURN, HttpsServer.MOST_WAITING_READS);
+        this.quick = readers("api-quick-", 1, 0);
+        this.slow = readers("api-slow-", 2, NICENESS);
+        this.bulk = readers("api-bulk-", 2, NICENESS);
+        this.strangersBulk = readers("api-strangers-", 2, NICENESS);
+        this.signatures = readers("api-signatures-", 1, 0);
+        this.loads = new Loads(this, readers("api-loads-", 1, 0), readers("api-past-", 1, NICENESS));
+    }
+
+    ReadBudget budget() {
+        return budget;
     }
 
     Validator validator() {
@@ -75,6 +83,11 @@ final class Backend implements AutoCloseable {
         return core;
     }
 
+    /** The same for an order that the exchange has signed, which waits for no read. */
+    FairQueue orders() {
+        return orders;
+    }
+
     Loads loads() {
         return loads;
     }
@@ -84,9 +97,14 @@ final class Backend implements AutoCloseable {
         return new FairQueue(coreThread, 1, turn, mostWeight);
     }
 
+    /** The same for reads, within the budget. */
+    FairQueue readsOnCore(Duration turn, long mostWeight) {
+        return new FairQueue(budget.pace(coreThread), 1, turn, mostWeight);
+    }
+
     /** A thread of its own, for a route that keeps state there. */
     ReadingThread readingThread(String name, long mostWeight) {
-        return new ReadingThread(pool(name, 1, 0), validator::receiptsTakeNs, mostWeight);
+        return new ReadingThread(new FairQueue(budget.pace(pool(name, 1, 0)), 1, TURN, mostWeight));
     }
 
     /** A thread of its own that yields the processor, for arithmetic that anyone can ask for. */
@@ -163,19 +181,14 @@ final class Backend implements AutoCloseable {
 
     /** For the check of a proof or a pass, which a newcomer's first bid waits for. It works during recovery too. */
     void checkSignature(Request request, Runnable step) {
-        signatures.run(request, 1, step);
+        request.on(signatures, step);
     }
 
     /** For a large read of an auction's bids, shares or rows. */
     void inBulk(Request request, Digest auction, Archived.Part part, Runnable step) {
-        boolean stranger = request.caller().isUnknown();
-        onReader(stranger ? strangersBulk : bulk, request, () -> {
-            long startNs = System.nanoTime();
+        onReader(request.caller().isUnknown() ? strangersBulk : bulk, request, () -> {
             requireUnarchived(auction, part);
             step.run();
-            if (stranger) {
-                restWhileCloseIsNear(RESTS_PER_STRANGERS_WORK * (System.nanoTime() - startNs));
-            }
         });
     }
 
@@ -198,15 +211,6 @@ final class Backend implements AutoCloseable {
         pools.forEach(ExecutorService::close);
     }
 
-    private void restWhileCloseIsNear(long restNs) {
-        long endNs = System.nanoTime() + restNs;
-        while (endNs - System.nanoTime() > 0
-                && closeIsNear.getAsBoolean()
-                && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(Math.min(endNs - System.nanoTime(), TimeUnit.MILLISECONDS.toNanos(POLL_MS)));
-        }
-    }
-
     private void onReader(FairQueue readers, Request request, Runnable step) {
         if (recovered) {
             request.on(readers, step);
@@ -215,8 +219,9 @@ final class Backend implements AutoCloseable {
         }
     }
 
-    private FairQueue readers(String name, int threads, int niceness) {
-        return new FairQueue(pool(name, threads, niceness), threads, TURN, HttpsServer.MOST_WAITING_READS);
+    /** Threads of their own, within the budget. */
+    FairQueue readers(String name, int threads, int niceness) {
+        return new FairQueue(budget.pace(pool(name, threads, niceness)), threads, TURN, HttpsServer.MOST_WAITING_READS);
     }
 
     private Executor pool(String name, int threads, int niceness) {

@@ -35,7 +35,7 @@ final class ExchangeRoutes {
                     .orElseThrow(() -> new Problem(
                             Problem.Kind.MALFORMED, "it is not an urgent order signed by this cluster's exchange"));
             request.on(
-                    backend.core(),
+                    backend.orders(),
                     () -> Backend.change(() ->
                             backend.validator().log().hold(order, holds -> request.reply(new Replies.Holding(holds)))));
         });

@@ -44,10 +44,10 @@ final class OrderRoute {
     private void check(Request request, byte[] body) {
         if (Order.isSigned(backend.cluster(), body)) {
             Order order = decodeCurrent(body);
-            backend.onCore(
-                    request,
-                    () -> Backend.change(
-                            () -> backend.validator().log().order(order, reply -> answer(request, reply))));
+            request.on(backend.orders(), () -> {
+                backend.requireRecovered();
+                Backend.change(() -> backend.validator().log().order(order, reply -> answer(request, reply)));
+            });
             return;
         }
         if (body.length <= SMALL_BYTES) {

@@ -36,7 +36,7 @@ import java.util.function.Supplier;
  *
  * <p>The core's thread only checks the asker's right, and hands over the batches that are new since the last question.
  * Unsettled auctions are indexed on a thread of their own, and ended ones on another, so that reading a past day from
- * the disk holds up no bidder. Both take {@link Rests} while receipts are slow. Questions then wait, and those that
+ * the disk holds up no bidder. Questions that
  * find the queue full are refused before they are parsed.
  */
 final class OwnEntryRoute {
@@ -69,7 +69,7 @@ final class OwnEntryRoute {
         this.laterBars = laterBars;
         this.backend = backend;
         this.self = backend.validator().self();
-        this.core = backend.queueForCore(Backend.TURN, WAITING_BYTES);
+        this.core = backend.readsOnCore(Backend.TURN, WAITING_BYTES);
         this.liveThread = backend.readingThread("api-own-entries-", WAITING_BYTES);
         this.askers = new CheckedAskers((auction, question) -> question.verify(backend.cluster(), auction));
         this.endedThread = backend.readingThread("api-past-entries-", WAITING_BYTES);

@@ -39,6 +39,14 @@ final class CpuTimes {
         return SYSTEM.getProcessCpuTime();
     }
 
+    /**
+     * How many more cores a process that is meant to have so many could have used. Its neighbours see the same idle ones, and
+     * would fill the machine if each counted on them all.
+     */
+    double idleFor(Use use, int cores) {
+        return Math.min(use.idle() * cores / Math.max(cores, allowedCores()), cores - use.own());
+    }
+
     /** How many cores the process may run on. It is 0 before the first measurement, and where the kernel does not say. */
     int allowedCores() {
         return allowed.size();

@@ -26,10 +26,7 @@ final class SpareCores {
     /** It corrects half of the error, because jobs that are running go on for most of the next period. */
     int jobs(long nowNs) {
         if (times.isOlderThan(PERIOD_NS, nowNs)) {
-            CpuTimes.Use use = times.measure(nowNs);
-            // Its neighbours see the same idle cores, and would fill the machine if each counted on them all.
-            double idle = use.idle() * cores / Math.max(cores, times.allowedCores());
-            double error = Math.min(idle, cores - use.own()) - IDLE * cores;
+            double error = times.idleFor(times.measure(nowNs), cores) - IDLE * cores;
             jobs = Math.clamp(jobs + error / 2, 0, cores);
         }
         return (int) Math.round(jobs);

@@ -1,11 +1,14 @@
 package gavel.node.host;
 
 import gavel.core.host.Host.Priority;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -24,6 +27,7 @@ public final class Workers implements AutoCloseable {
     private final int count;
     private final SpareCores spare;
     private final CpuTimes lately = cpuTimes();
+    private final List<Thread> background = new CopyOnWriteArrayList<>();
     private double cores;
 
     public Workers(int count) {
@@ -37,6 +41,9 @@ public final class Workers implements AutoCloseable {
                     .factory();
             ThreadFactory niced = loop -> named.newThread(() -> {
                 Niceness.raise(niceness(priority));
+                if (priority == Priority.BACKGROUND) {
+                    background.add(Thread.currentThread());
+                }
                 loop.run();
             });
             pools.put(
@@ -69,6 +76,13 @@ public final class Workers implements AutoCloseable {
             cores = Math.min(count, use.own() + use.idle());
         }
         return cores;
+    }
+
+    /** The processor time that work of the lowest priority has taken. */
+    long backgroundNs() {
+        return background.stream()
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     public int waiting(Priority priority) {

@@ -30,7 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Lets clients in. One thread that gives way to bids accepts their connections and shakes hands with them, each address in
@@ -62,6 +62,7 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** Those that speak HTTP keep more in the heap, so they also need one of these fewer places. */
     private final ConnectionTable<Caller> httpTable;
 
+    private final ReadBudget budget;
     private final Quota heldBytes;
     private final Quota kernelBytes;
     private final SocketWatcher watcher;
@@ -73,13 +74,17 @@ final class ConnectionAcceptor implements AutoCloseable {
     /** Vert.x cannot move a connection that becomes known, so strangers take turns on its threads too. */
     private final Map<EventLoop, StrangerGate.Turns> httpTurns = new ConcurrentHashMap<>();
 
-    private volatile LongSupplier receiptsTakeNs = () -> 0;
-
     /** {@code framed} makes the handler of a connection that speaks {@link Frames}. */
-    ConnectionAcceptor(Site site, HttpsServer.Bounds bounds, Quota heldBytes, Function<Caller, ChannelHandler> framed) {
+    ConnectionAcceptor(
+            Site site,
+            HttpsServer.Bounds bounds,
+            Quota heldBytes,
+            ReadBudget budget,
+            Function<Caller, ChannelHandler> framed) {
         this.table = new ConnectionTable<>(bounds.connections(), Caller::address);
         this.httpTable = new ConnectionTable<>(bounds.httpConnections(), Caller::address);
         this.heldBytes = heldBytes;
+        this.budget = budget;
         this.kernelBytes = new Quota(bounds.kernelBytes());
         this.watcher = site.watcher();
         this.framed = framed;
@@ -90,18 +95,18 @@ final class ConnectionAcceptor implements AutoCloseable {
                 ApplicationProtocolNames.HTTP_1_1);
     }
 
-    /** A queue whose turns go to {@code runner} only after the loop has next looked at its sockets. */
-    static FairQueue turnsOn(EventLoop loop, Executor runner, long mostTasks) {
+    /** A queue whose turns go to {@code runner} within the budget, and only after the loop has next looked at its sockets. */
+    FairQueue turnsOn(EventLoop loop, Executor runner, long mostTasks) {
         Executor later = turn -> {
             var _ = loop.schedule(() -> runner.execute(turn), 0, TimeUnit.NANOSECONDS);
         };
-        return new FairQueue(later, 1, TURN, mostTasks);
+        return new FairQueue(budget.pace(later), 1, TURN, mostTasks);
     }
 
     /** The handler for the socket on which Vert.x listens. {@code http} is what Vert.x would do with a connection. */
     ChannelHandler listener(ServerBootstrapConfig http) {
         EventLoop loop = http.group().next();
-        var turns = StrangerGate.Turns.on(loop, new HandshakeTurns(loop, () -> receiptsTakeNs.getAsLong()));
+        var turns = strangersTurns(loop);
         loop.execute(() -> Niceness.raise(NICENESS));
         return new ChannelInboundHandlerAdapter() {
             @Override
@@ -123,10 +128,6 @@ final class ConnectionAcceptor implements AutoCloseable {
                 enter(caller);
             }
         };
-    }
-
-    void restWhile(LongSupplier receiptsTakeNs) {
-        this.receiptsTakeNs = receiptsTakeNs;
     }
 
     void resize(HttpsServer.Bounds bounds) {
@@ -156,6 +157,11 @@ final class ConnectionAcceptor implements AutoCloseable {
     @Override
     public void close() {
         ReferenceCountUtil.release(tls);
+    }
+
+    private StrangerGate.Turns strangersTurns(EventLoop loop) {
+        Supplier<FairQueue> queue = () -> turnsOn(loop, Runnable::run, Integer.MAX_VALUE);
+        return new StrangerGate.Turns(queue.get(), queue.get(), queue.get());
     }
 
     private void enter(Caller caller) {
@@ -189,7 +195,7 @@ final class ConnectionAcceptor implements AutoCloseable {
         caller.execute(() -> caller.moveTo(loop, () -> {
             // A tick answers many requests at once, and those of one connection then share a system call.
             channel.pipeline()
-                    .addFirst(new StrangerGate(caller, httpTurns.computeIfAbsent(loop, StrangerGate.Turns::on)))
+                    .addFirst(new StrangerGate(caller, httpTurns.computeIfAbsent(loop, this::strangersTurns)))
                     .addLast(
                             new WaitingWrites(caller, heldBytes),
                             new FirstWriteError(),

@@ -88,6 +88,7 @@ public final class HttpsServer implements AutoCloseable {
     }
 
     private final Site site;
+    private final ReadBudget budget = new ReadBudget();
     private final Quota unfinished;
     private final Quota heldBytes;
     private final ConnectionAcceptor acceptor;
@@ -107,7 +108,7 @@ public final class HttpsServer implements AutoCloseable {
         this.site = site;
         this.unfinished = new Quota(bounds.unfinished());
         this.heldBytes = new Quota(bounds.heldBytes());
-        this.acceptor = new ConnectionAcceptor(site, bounds, heldBytes, this::framed);
+        this.acceptor = new ConnectionAcceptor(site, bounds, heldBytes, budget, this::framed);
         this.transport = new ListeningTransport(acceptor::listener);
         this.knownLoops = new MultiThreadIoEventLoopGroup(
                 Math.ceilDiv(loops, 2), new DefaultThreadFactory("api-bids", true), transport.ioHandlerFactory());
@@ -160,9 +161,9 @@ public final class HttpsServer implements AutoCloseable {
                         takenBytes.getAsLong(), Runtime.getRuntime().maxMemory())));
     }
 
-    /** From now on handshakes take {@link Rests} while receipts are slow. {@code receiptsTakeNs} is for any thread. */
-    public void restWhile(LongSupplier receiptsTakeNs) {
-        acceptor.restWhile(receiptsTakeNs);
+    /** Handshakes and strangers draw on it, and so should every route that reads. */
+    public ReadBudget budget() {
+        return budget;
     }
 
     void resize(Bounds bounds) {
@@ -186,6 +187,7 @@ public final class HttpsServer implements AutoCloseable {
 
     @Override
     public void close() {
+        budget.close();
         acceptor.dropAll();
         vertx.close()
                 .onSuccess(_ -> acceptor.close())

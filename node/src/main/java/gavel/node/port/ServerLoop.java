@@ -112,7 +112,7 @@ final class ServerLoop {
     /** Only a channel leads to Netty's loop, and only that can wait for a look at the sockets. */
     private FairQueue reads(Caller any) {
         if (reads == null) {
-            reads = ConnectionAcceptor.turnsOn(
+            reads = acceptor.turnsOn(
                     any.channel().eventLoop(),
                     turn -> context.runOnContext(_ -> turn.run()),
                     HttpsServer.MOST_WAITING_READS);

@@ -3,10 +3,8 @@ package gavel.node.port;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 
 /**
  * Stands before TLS on whichever thread has a stranger's connection, and passes on what arrives only in its turn. A
@@ -19,17 +17,6 @@ final class StrangerGate extends ChannelInboundHandlerAdapter {
 
     /** The queues of one thread. In each, addresses take turns. */
     record Turns(FairQueue hellos, FairQueue newcomers, FairQueue others) {
-        static Turns on(EventLoop loop) {
-            return on(loop, Runnable::run);
-        }
-
-        static Turns on(EventLoop loop, Executor hellos) {
-            return new Turns(
-                    ConnectionAcceptor.turnsOn(loop, hellos, Integer.MAX_VALUE),
-                    ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE),
-                    ConnectionAcceptor.turnsOn(loop, Runnable::run, Integer.MAX_VALUE));
-        }
-
         FairQueue after(long passedBytes) {
             return passedBytes == 0 ? hellos : passedBytes < NEWCOMER_BYTES ? newcomers : others;
         }

@@ -4,6 +4,7 @@ import gavel.core.Validator;
 import gavel.core.host.CloseTimes;
 import gavel.core.host.Peer;
 import gavel.node.host.CoreThread;
+import gavel.node.host.CoresForReads;
 import gavel.node.host.ProcessHost;
 import gavel.node.peer.Network;
 import gavel.node.port.Unread;
@@ -74,6 +75,17 @@ public final class Monitor {
     /** Whether an unsettled auction closes this soon, or has closed. */
     public boolean closesWithin(Duration soon) {
         return nextCloseNs < ProcessHost.systemWallNs() + soon.toNanos();
+    }
+
+    /** For any thread. */
+    public CoresForReads.Work work() {
+        boolean opens = closesWithin(Duration.ZERO)
+                && validator.self().closeTimes().latest().stream()
+                        .anyMatch(times -> !times.steps().containsKey(CloseTimes.Step.RESULT));
+        if (opens) {
+            return CoresForReads.Work.OPENING;
+        }
+        return validator.receiptsTakeNs() > 0 ? CoresForReads.Work.BIDDING : CoresForReads.Work.NONE;
     }
 
     /** What the auctions in memory take of the heap. */

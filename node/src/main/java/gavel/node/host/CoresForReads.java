@@ -1,0 +1,76 @@
+package gavel.node.host;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Says how many cores reads may use, given how many they have just used. Niceness alone would not do, since a read's packets
+ * and garbage cost time at full priority, and a niced thread on full cores gets next to nothing. For one thread.
+ */
+public final class CoresForReads implements DoubleUnaryOperator {
+    /** They always have this part of the cores, because a new command's bid needs its handshake and its read. */
+    private static final double FLOOR = 1.0 / 8;
+
+    /** They leave this part idle, which is more than {@link SpareCores} does, so that the two do not compete for it. */
+    private static final double IDLE = 1.0 / 4;
+
+    /** A lane is empty for a moment now and then, even in a rush. */
+    private static final long BIDDING_LASTS_NS = Duration.ofSeconds(1).toNanos();
+
+    /** What reads must give way to. */
+    public enum Work {
+        NONE,
+        BIDDING,
+        OPENING
+    }
+
+    private final CpuTimes times = new CpuTimes(Path.of("/proc"), CpuTimes::ownNs);
+    private final int cores;
+    private final LongSupplier backgroundNs;
+    private final Supplier<Work> work;
+    private long lookedNs = System.nanoTime();
+    private long biddingUntilNs = lookedNs;
+    private long countedNs;
+
+    public CoresForReads(Workers workers, Supplier<Work> work) {
+        this.cores = workers.count();
+        this.backgroundNs = workers::backgroundNs;
+        this.work = work;
+    }
+
+    @Override
+    public double applyAsDouble(double reading) {
+        long nowNs = System.nanoTime();
+        CpuTimes.Use use = times.measure(nowNs);
+        long sinceCountedNs = backgroundNs.getAsLong() - countedNs;
+        double background = (double) sinceCountedNs / (nowNs - lookedNs);
+        countedNs += sinceCountedNs;
+        lookedNs = nowNs;
+
+        Work now = work.get();
+        biddingUntilNs = now == Work.BIDDING ? nowNs + BIDDING_LASTS_NS : biddingUntilNs;
+        return of(
+                now == Work.NONE && biddingUntilNs - nowNs > 0 ? Work.BIDDING : now,
+                cores,
+                reading + times.idleFor(use, cores),
+                background);
+    }
+
+    /**
+     * Until the close, reads and the work on shares have equal claims to what bids leave. After it they get only idle cores.
+     *
+     * @param free the cores that were idle, or that reads used
+     * @param background those that work on shares used
+     */
+    static double of(Work work, int cores, double free, double background) {
+        double idleOnly = Math.max(FLOOR * cores, free - IDLE * cores);
+        return switch (work) {
+            case NONE -> Double.POSITIVE_INFINITY;
+            case BIDDING -> Math.max(idleOnly, (free + background) / 2);
+            case OPENING -> idleOnly;
+        };
+    }
+}

@@ -1,0 +1,33 @@
+package gavel.node.host;
+
+import static gavel.node.host.CoresForReads.Work.BIDDING;
+import static gavel.node.host.CoresForReads.Work.NONE;
+import static gavel.node.host.CoresForReads.Work.OPENING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CoresForReadsTest {
+    @Test
+    void fullCoresLeaveThemTheFloor() {
+        assertThat(CoresForReads.of(BIDDING, 4, 0, 0)).isEqualTo(0.5);
+        assertThat(CoresForReads.of(OPENING, 4, 0, 0)).isEqualTo(0.5);
+    }
+
+    @Test
+    void theyUseIdleCores() {
+        assertThat(CoresForReads.of(BIDDING, 4, 3.5, 0)).isEqualTo(2.5);
+        assertThat(CoresForReads.of(OPENING, 4, 3.5, 0)).isEqualTo(2.5);
+    }
+
+    @Test
+    void theyTakeFromTheWorkOnSharesOnlyUntilTheClose() {
+        assertThat(CoresForReads.of(BIDDING, 4, 0.5, 2)).isEqualTo(1.25);
+        assertThat(CoresForReads.of(OPENING, 4, 0.5, 2)).isEqualTo(0.5);
+    }
+
+    @Test
+    void withNoBidsAboutThereIsNoLimit() {
+        assertThat(CoresForReads.of(NONE, 4, 0, 0)).isInfinite();
+    }
+}
