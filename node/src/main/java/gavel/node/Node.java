@@ -35,6 +35,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.file.ClusterFile;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -42,6 +43,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -61,6 +63,7 @@ public final class Node implements AutoCloseable {
     private final Validator validator;
     private final HttpsServer server;
     private final Api api;
+    private volatile long extraSyncNs;
     private final Database database;
     private final DiskStore store;
     private final Monitor monitor;
@@ -86,7 +89,7 @@ public final class Node implements AutoCloseable {
         this.database = database;
         this.apiPort = site.endpoint(self).apiPort();
         try {
-            this.store = new DiskStore(database, core::executeFirst, this::fail, metrics::synced);
+            this.store = new DiskStore(database, core::executeFirst, this::fail, this::synced);
             closers.push(store::close);
             Workers workers = new Workers(Runtime.getRuntime().availableProcessors());
             closers.push(workers::close);
@@ -281,6 +284,17 @@ public final class Node implements AutoCloseable {
 
     public Health health() {
         return monitor.health();
+    }
+
+    /** For rehearsals: from now on each sync takes so much longer. */
+    public void slowDisk(Duration extra) {
+        extraSyncNs = extra.toNanos();
+    }
+
+    private void synced(long tookNs) {
+        long extraNs = extraSyncNs;
+        LockSupport.parkNanos(extraNs);
+        metrics.synced(tookNs + extraNs);
     }
 
     public HttpsServer server() {

@@ -11,6 +11,7 @@ import gavel.sim.world.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,11 +26,14 @@ final class Faults {
         PAUSE,
         STUTTER,
         PARTITION,
+        ONE_WAY_CUTS,
+        LOSE_PACKETS,
         CENSOR,
         WIPE,
         ROLL_BACK,
         REPLACE_ALL_DISKS,
         FILL_DISK,
+        SLOW_DISK,
         SKEW,
         SET_BACK;
 
@@ -87,12 +91,25 @@ final class Faults {
             case PAUSE -> apply(victims, Machine::pause, forNs, Machine::resume);
             case STUTTER -> stutter(victims, agenda.nowNs() + forNs);
             case PARTITION -> partition(Set.copyOf(victims), forNs);
+            case ONE_WAY_CUTS -> cutOneWay(victims, forNs);
+            case LOSE_PACKETS ->
+                later(
+                        forNs,
+                        network.losePackets(
+                                (from, to, _) -> victims.contains(from) || victims.contains(to),
+                                dice.nextDouble(0.005, 0.2)));
             case CENSOR -> censor(dice.some(Step.ALL, dice.between(1, Step.ALL.size() / 3)), victims, forNs);
             case WIPE -> victims.forEach(machine -> loseDisk(machine, false, forNs));
             case ROLL_BACK -> victims.forEach(machine -> loseDisk(machine, true, forNs));
             case REPLACE_ALL_DISKS ->
                 replaceInTurn(dice.some(fleet.inShard(target.peer().shard()), Integer.MAX_VALUE));
             case FILL_DISK -> apply(victims, Machine::fillDisk, forNs, Machine::makeRoom);
+            case SLOW_DISK ->
+                apply(
+                        victims,
+                        machine -> machine.slowDisk(dice.spanNs(100, 2000)),
+                        forNs,
+                        machine -> machine.slowDisk(0));
             case SKEW -> victims.forEach(machine -> setClock(machine, skewNs(victims.size())));
             case SET_BACK -> victims.forEach(machine -> machine.setClock(-forNs / 2));
         }
@@ -167,6 +184,18 @@ final class Faults {
                 side.size() + " machines" + (hears ? ", which still hear" : speaks ? ", which are still heard" : ""),
                 (from, to, _) -> side.contains(from) != side.contains(to) && !(side.contains(from) ? speaks : hears),
                 forNs);
+    }
+
+    /** Unlike a partition, it leaves no two sides: each victim is unheard by some, and deaf to others. */
+    private void cutOneWay(List<Machine> victims, long forNs) {
+        Set<List<Machine>> cut = new LinkedHashSet<>();
+        for (Machine victim : victims) {
+            for (Machine other :
+                    dice.some(fleet.all(), dice.between(1, fleet.all().size()))) {
+                cut.add(dice.nextBoolean() ? List.of(victim, other) : List.of(other, victim));
+            }
+        }
+        obstruct("the links " + cut, (from, to, _) -> cut.contains(List.of(from, to)), forNs);
     }
 
     private void censor(List<Step> steps, List<Machine> victims, long forNs) {

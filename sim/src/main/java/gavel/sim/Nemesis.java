@@ -195,6 +195,7 @@ final class Nemesis implements Network.Tap {
         network.clear();
         splitTwins();
         for (Machine machine : fleet.all()) {
+            machine.slowDisk(0);
             boolean liar = plot.lies().containsKey(machine.peer().validator());
             if (healed.contains(machine) || liar) {
                 machine.setClock(dice.nextLong(-20 * MS, 20 * MS));

@@ -10,7 +10,9 @@ import java.util.Set;
  */
 record Handicap(
         long skewMs,
-        Set<Integer> cutOffFrom,
+        long extraSyncMs,
+        long lostIn1000,
+        Set<Integer> unheard,
         Set<Integer> hungFrom,
         boolean silent,
         Set<String> lies,
@@ -18,6 +20,6 @@ record Handicap(
     static final Handicap NONE = lying(Set.of());
 
     static Handicap lying(Set<String> lies) {
-        return new Handicap(0, Set.of(), Set.of(), false, lies, List.of());
+        return new Handicap(0, 0, 0, Set.of(), Set.of(), false, lies, List.of());
     }
 }

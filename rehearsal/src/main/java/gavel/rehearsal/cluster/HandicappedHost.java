@@ -7,10 +7,9 @@ import gavel.core.message.Message;
 import gavel.rehearsal.lies.ForwardingHost;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
-/** A real host behind a wrong clock and a partition, whose ticks may be delayed. */
+/** A real host behind a wrong clock, whose ticks may be delayed. */
 final class HandicappedHost extends ForwardingHost {
     private final Supplier<Handicap> handicap;
     private final TickDelay tickDelay;
@@ -30,20 +29,9 @@ final class HandicappedHost extends ForwardingHost {
     public void send(List<Peer> to, Message message) {
         Duration delay = message instanceof LaneMessage.Tick ? tickDelay.at(host.wallNs()) : Duration.ZERO;
         if (delay.isZero()) {
-            sendNow(to, message);
+            host.send(to, message);
         } else {
-            host.after(delay, () -> sendNow(to, message));
+            host.after(delay, () -> host.send(to, message));
         }
-    }
-
-    private void sendNow(List<Peer> to, Message message) {
-        Set<Integer> cutOff = handicap.get().cutOffFrom();
-        host.send(
-                cutOff.isEmpty()
-                        ? to
-                        : to.stream()
-                                .filter(peer -> !cutOff.contains(peer.validator()))
-                                .toList(),
-                message);
     }
 }

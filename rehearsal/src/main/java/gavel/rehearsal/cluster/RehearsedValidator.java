@@ -19,6 +19,8 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,7 @@ public final class RehearsedValidator {
     private final SocketFaults sockets = new SocketFaults();
     private volatile Handicap handicap = Handicap.NONE;
     private volatile @Nullable Liar liar;
+    private Consumer<Duration> disk = _ -> {};
 
     private RehearsedValidator() {}
 
@@ -69,12 +72,19 @@ public final class RehearsedValidator {
         setUp(config, roster);
         if (mode != Mode.CEREMONY) {
             Peer self = new Peer(validator, config.shard());
+            sockets.takeClientsAt(ClusterFile.ROSTER
+                    .read(roster)
+                    .member(validator)
+                    .endpoints()
+                    .get(config.shard())
+                    .apiPort());
             Node node = Node.start(
                     config,
                     host -> wrap(host, self, config),
                     this::hears,
                     sockets,
                     new Sitting(() -> handicap.lies())::passes);
+            slowWith(node::slowDisk);
             node.serveMetrics(config);
             node.lendStore();
             node.warmUp(RehearsedValidator::faultless);
@@ -105,6 +115,11 @@ public final class RehearsedValidator {
         return wrapped;
     }
 
+    private synchronized void slowWith(Consumer<Duration> slowDisk) {
+        disk = slowDisk;
+        adopt(handicap);
+    }
+
     private static Host faultless(Seat seat, Host real) {
         return new Liar(
                 seat.cluster(),
@@ -115,7 +130,7 @@ public final class RehearsedValidator {
 
     private boolean hears(Peer from, Message message) {
         Liar current = liar;
-        if (handicap.cutOffFrom().contains(from.validator())) {
+        if (handicap.unheard().contains(from.validator())) {
             return false;
         }
         if (current != null) {
@@ -139,6 +154,7 @@ public final class RehearsedValidator {
     private synchronized void adopt(Handicap next) {
         handicap = next;
         sockets.adopt(next);
+        disk.accept(Duration.ofMillis(next.extraSyncMs()));
         Liar current = liar;
         if (current != null) {
             next.lies().stream().filter(lie -> !Sitting.tells(lie)).forEach(lie -> current.adopt(Lie.named(lie)));

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,14 +22,22 @@ import java.util.concurrent.TimeUnit;
  * The faults that act beneath TLS, where neither end is told. A silence holds back every byte and every close until it
  * ends, as TCP would across a cut cable. A hang swallows them for good, as a proxy that has lost its state would.
  * A forgetting hangs the accepted connections that are idle, as a client's NAT would.
+ * Packets are lost on their way in, and on their way to a client, since a peer loses its own.
  */
 final class SocketFaults implements SocketWatcher {
     private final Set<Valve> valves = ConcurrentHashMap.newKeySet();
     private volatile Handicap handicap = Handicap.NONE;
+    private volatile int clientsPort;
 
     @Override
     public void opened(Channel channel, Optional<Peer> dialled) {
-        channel.pipeline().addFirst(new Valve(channel, dialled));
+        boolean isClient = channel.localAddress() instanceof InetSocketAddress local && local.getPort() == clientsPort;
+        channel.pipeline()
+                .addFirst(new PacketLoss(() -> handicap.lostIn1000() / 1000.0, isClient), new Valve(channel, dialled));
+    }
+
+    void takeClientsAt(int port) {
+        clientsPort = port;
     }
 
     void adopt(Handicap next) {

@@ -96,7 +96,21 @@ final class SupervisedProcess {
                 setStopped(paused);
             }
             case SLOW -> runPercent = fault.number();
-            case ISOLATE, HANG, HEAL, SILENCE, UNSILENCE, FORGET, SKEW, LIE, IDLE, DRIP, READ_SHARES -> {}
+            case SLOW_DISK,
+                    LOSE,
+                    ISOLATE,
+                    MUTE,
+                    DEAFEN,
+                    HANG,
+                    HEAL,
+                    SILENCE,
+                    UNSILENCE,
+                    FORGET,
+                    SKEW,
+                    LIE,
+                    IDLE,
+                    DRIP,
+                    READ_SHARES -> {}
         }
     }
 

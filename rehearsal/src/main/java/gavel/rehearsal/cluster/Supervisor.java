@@ -174,7 +174,9 @@ public final class Supervisor implements AutoCloseable {
             conditions.apply(fault);
             process.tell(new Handicap(
                     conditions.skewMs(validator),
-                    conditions.isolatedFrom(validator),
+                    conditions.extraSyncMs(validator),
+                    conditions.lostIn1000(validator),
+                    conditions.unheardBy(validator),
                     conditions.hungFrom(validator),
                     conditions.silent(validator),
                     conditions.lies(validator),

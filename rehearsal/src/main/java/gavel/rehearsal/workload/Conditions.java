@@ -16,11 +16,14 @@ public final class Conditions {
     private final int validators;
     private final Set<Integer> killed = new HashSet<>();
     private final Set<Integer> paused = new HashSet<>();
-    private final List<List<Integer>> partitions = new ArrayList<>();
+    private final List<List<Integer>> muted = new ArrayList<>();
+    private final List<List<Integer>> deafened = new ArrayList<>();
     private final List<List<Integer>> hangs = new ArrayList<>();
     private final Set<Integer> silenced = new HashSet<>();
     private final List<Fault> forgettings = new ArrayList<>();
     private final Map<Integer, Long> skewsMs = new HashMap<>();
+    private final Map<Integer, Long> extraSyncMs = new HashMap<>();
+    private final Map<Integer, Long> lostIn1000 = new HashMap<>();
     private final Map<Integer, Set<String>> lies = new HashMap<>();
 
     public Conditions(int validators) {
@@ -39,16 +42,24 @@ public final class Conditions {
             case PAUSE ->
                 named.stream().filter(validator -> !killed.contains(validator)).forEach(paused::add);
             case RESUME -> named.forEach(paused::remove);
-            case ISOLATE -> partitions.add(named);
+            case ISOLATE -> {
+                muted.add(named);
+                deafened.add(named);
+            }
+            case MUTE -> muted.add(named);
+            case DEAFEN -> deafened.add(named);
             case HANG -> hangs.add(named);
             case HEAL -> {
-                partitions.clear();
+                muted.clear();
+                deafened.clear();
                 hangs.clear();
             }
             case SILENCE -> silenced.addAll(named);
             case UNSILENCE -> named.forEach(silenced::remove);
             case FORGET -> forgettings.add(fault);
             case SKEW -> named.forEach(validator -> skewsMs.put(validator, fault.number()));
+            case SLOW_DISK -> named.forEach(validator -> extraSyncMs.put(validator, fault.number()));
+            case LOSE -> named.forEach(validator -> lostIn1000.put(validator, fault.number()));
             case LIE ->
                 named.forEach(validator ->
                         lies.computeIfAbsent(validator, _ -> new TreeSet<>()).add(fault.value()));
@@ -64,13 +75,19 @@ public final class Conditions {
         return silenced.contains(validator);
     }
 
-    /** Those that it cannot reach, for either reason. */
+    /** Those that it cannot both hear and be heard by. */
     public Set<Integer> cutOffFrom(int validator) {
-        return across(Stream.concat(partitions.stream(), hangs.stream()).toList(), validator);
+        return across(Stream.of(muted, deafened, hangs).flatMap(List::stream).toList(), validator);
     }
 
-    public Set<Integer> isolatedFrom(int validator) {
-        return across(partitions, validator);
+    /** Those whose messages are dropped on their way to it. */
+    public Set<Integer> unheardBy(int validator) {
+        return across(
+                Stream.concat(
+                                muted.stream().filter(side -> !side.contains(validator)),
+                                deafened.stream().filter(side -> side.contains(validator)))
+                        .toList(),
+                validator);
     }
 
     public Set<Integer> hungFrom(int validator) {
@@ -90,6 +107,14 @@ public final class Conditions {
                 .filter(fault -> fault.validators().contains(validator))
                 .map(Fault::number)
                 .toList();
+    }
+
+    public long extraSyncMs(int validator) {
+        return extraSyncMs.getOrDefault(validator, 0L);
+    }
+
+    public long lostIn1000(int validator) {
+        return lostIn1000.getOrDefault(validator, 0L);
     }
 
     public long skewMs(int validator) {

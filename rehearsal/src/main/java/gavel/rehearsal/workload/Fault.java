@@ -50,6 +50,8 @@ public record Fault(
     private static final int SHORTEST_IDLE_MS = 1_500;
 
     private static final int MOST_STRANGERS = 1_000_000;
+    private static final int LONGEST_SYNC_MS = 60_000;
+    private static final int MOST_LOST_IN_1000 = 500;
     private static final List<String> COLUMNS = List.of("at_ms", "action", "validators", "value", "shards");
     private static final Spellings<Action> ACTIONS = new Spellings<>(Action.class);
     private static final Pattern NAMED = Pattern.compile("(\\d{1,9})|leader(?:\\+(\\d{1,9}))?");
@@ -63,7 +65,11 @@ public record Fault(
         PAUSE,
         RESUME,
         SLOW,
+        SLOW_DISK,
+        LOSE,
         ISOLATE,
+        MUTE,
+        DEAFEN,
         HANG,
         HEAL,
         SILENCE,
@@ -90,7 +96,7 @@ public record Fault(
         return shards.isEmpty() || shards.contains(shard);
     }
 
-    /** The value of a {@code slow}, a {@code skew}, a {@code forget} or a fault by strangers. */
+    /** The value of any fault but a {@code lie}. */
     public long number() {
         return Long.parseLong(value);
     }
@@ -182,6 +188,12 @@ public record Fault(
         }
         if (action == Action.SLOW && (row.whole("value") < 1 || row.whole("value") > 100)) {
             throw row.wrong("value", "from 1 to 100");
+        }
+        if (action == Action.SLOW_DISK && (row.whole("value") < 0 || row.whole("value") > LONGEST_SYNC_MS)) {
+            throw row.wrong("value", "a time from 0 to " + LONGEST_SYNC_MS + " ms");
+        }
+        if (action == Action.LOSE && (row.whole("value") < 0 || row.whole("value") > MOST_LOST_IN_1000)) {
+            throw row.wrong("value", "a number of packets in 1,000, from 0 to " + MOST_LOST_IN_1000);
         }
         if (action.isByStrangers() && (row.whole("value") < 0 || row.whole("value") > MOST_STRANGERS)) {
             throw row.wrong("value", "a number of connections from 0 to " + MOST_STRANGERS);

@@ -54,6 +54,10 @@ public enum Scenario {
     REPLACE_DISKS,
     MISSED_RUSH,
     SLOW_FEW,
+    SLOW_DISKS,
+    PACKET_LOSS,
+    MUTE_SPARE,
+    DEAFEN_SPARE,
     SKEW_AHEAD,
     SKEW_BEHIND,
     LIARS,
@@ -131,6 +135,11 @@ public enum Scenario {
             case MISSED_RUSH ->
                 s.add(opensMs * 3 / 4, KILL, 0, 1).add(-1_000, KILL, 1, spare).add(-1_000, START, 0, 1);
             case SLOW_FEW -> s.add(opensMs * 3 / 4, SLOW, 0, few, "10");
+            case SLOW_DISKS ->
+                s.add(-9_000, Action.SLOW_DISK, 0, spare + 1, "1000").add(0, Action.SLOW_DISK, 0, spare + 1, "0");
+            case PACKET_LOSS -> s.add(opensMs, Action.LOSE, 0, all, "5");
+            case MUTE_SPARE -> s.add(-3_000, Action.MUTE, 0, spare).add(10_000, HEAL, 0, 0);
+            case DEAFEN_SPARE -> s.add(-3_000, Action.DEAFEN, 0, spare).add(10_000, HEAL, 0, 0);
             case SKEW_AHEAD -> s.add(opensMs, SKEW, 0, liars, "60000");
             case SKEW_BEHIND -> s.add(opensMs, SKEW, 0, liars, "-60000");
             case LIARS -> {

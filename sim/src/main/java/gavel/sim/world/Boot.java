@@ -241,7 +241,7 @@ final class Boot implements Host, Store {
         List<Runnable> actions = awaitingSync;
         awaitingSync = new ArrayList<>();
         Weather weather = machine.network.weather();
-        agenda.after(weather.vary(weather.syncNs(), machine.dice), () -> {
+        agenda.after(weather.vary(weather.syncNs(), machine.dice) + machine.extraSyncNs(), () -> {
             if (ended || machine.diskFull()) {
                 return;
             }

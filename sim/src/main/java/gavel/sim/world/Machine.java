@@ -42,6 +42,7 @@ public final class Machine {
     private final NavigableMap<Long, Long> clockAheadNsFrom = new TreeMap<>(Map.of(0L, 0L));
     private Edition release = Edition.NEWEST;
     private boolean diskFull;
+    private long extraSyncNs;
     private long startedAtNs;
     private long leastBacklogNs;
     private @Nullable Boot boot;
@@ -158,6 +159,11 @@ public final class Machine {
         leastBacklogNs = backlogNs;
     }
 
+    /** From now on each sync takes so much longer. */
+    public void slowDisk(long extraNs) {
+        extraSyncNs = extraNs;
+    }
+
     /** From now on no sync ends. */
     public void fillDisk() {
         diskFull = true;
@@ -179,6 +185,10 @@ public final class Machine {
 
     private long wallNsAt(long timeNs) {
         return Agenda.EPOCH_NS + timeNs + clockAheadNsFrom.floorEntry(timeNs).getValue();
+    }
+
+    long extraSyncNs() {
+        return extraSyncNs;
     }
 
     boolean diskFull() {

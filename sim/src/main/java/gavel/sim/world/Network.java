@@ -13,6 +13,8 @@ import java.util.Map;
 /** Carries messages between machines as bytes. It loses, delays, repeats and reorders them, but forges no sender. */
 public final class Network {
     private static final int TRACED_CHARACTERS = 300;
+    private static final int PACKET_BYTES = 1_400;
+    private static final long RESEND_TIMER_NS = 200 * Agenda.MS;
 
     /** Sees each message as it is sent, whether or not it will arrive. */
     public interface Tap {
@@ -42,10 +44,16 @@ public final class Network {
         }
     }
 
+    private record Loss(Stops on, double chance) {}
+
+    private record Link(Machine from, Machine to) {}
+
     private final Agenda agenda;
     private final Dice dice;
     private final Map<Peer, List<Machine>> machines = new HashMap<>();
     private final List<Obstacle> obstacles = new ArrayList<>();
+    private final List<Loss> losses = new ArrayList<>();
+    private final Map<Link, Long> heldUntilNs = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private Weather weather;
     private long fingerprint;
@@ -74,7 +82,19 @@ public final class Network {
         return obstacle;
     }
 
+    /**
+     * Loses packets beneath TCP: the message comes late, and holds up those behind it on its link. Returns what ends that.
+     *
+     * @param chance for each packet
+     */
+    public Runnable losePackets(Stops on, double chance) {
+        Loss loss = new Loss(on, chance);
+        losses.add(loss);
+        return () -> losses.remove(loss);
+    }
+
     public void clear() {
+        losses.clear();
         List.copyOf(obstacles).forEach(Obstacle::remove);
     }
 
@@ -107,24 +127,37 @@ public final class Network {
             } else if (!machines.containsKey(peer)) {
                 throw new IllegalArgumentException("a message for " + peer + ", who is not in the cluster");
             } else {
-                machines.get(peer).forEach(machine -> carry(from, machine, message));
+                machines.get(peer).forEach(machine -> carry(from, machine, message, bytes.length));
             }
         }
     }
 
-    private void carry(Machine from, Machine to, Message message) {
+    private void carry(Machine from, Machine to, Message message, int bytes) {
         for (Obstacle obstacle : obstacles) {
             if (obstacle.stops.test(from, to, message)) {
                 if (obstacle.keeps) {
-                    obstacle.kept.add(() -> carry(from, to, message));
+                    obstacle.kept.add(() -> carry(from, to, message, bytes));
                 }
                 return;
             }
         }
+        long heldNs = losses.isEmpty() ? 0 : holdUp(new Link(from, to), message, bytes);
         int copies = dice.chance(weather.loss()) ? 0 : dice.chance(weather.repeat()) ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
-            agenda.after(weather.vary(weather.messageNs(), dice), () -> to.receive(from.peer(), message));
+            agenda.after(heldNs + weather.vary(weather.messageNs(), dice), () -> to.receive(from.peer(), message));
         }
+    }
+
+    /** A later packet shows most losses within a few trips. The last of a burst waits for the sender's timer. */
+    private long holdUp(Link link, Message message, int bytes) {
+        for (Loss loss : losses) {
+            if (loss.on().test(link.from(), link.to(), message)
+                    && !dice.chance(StrictMath.pow(1 - loss.chance(), Math.ceilDiv(bytes, PACKET_BYTES)))) {
+                long resentNs = 2 * weather.messageNs() + (dice.chance(0.25) ? RESEND_TIMER_NS : weather.messageNs());
+                heldUntilNs.merge(link, agenda.nowNs() + resentNs, Math::max);
+            }
+        }
+        return Math.max(0, heldUntilNs.getOrDefault(link, 0L) - agenda.nowNs());
     }
 
     private static String brief(Message message) {
