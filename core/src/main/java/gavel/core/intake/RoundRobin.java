@@ -1,6 +1,7 @@
 package gavel.core.intake;
 
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -16,7 +17,7 @@ public final class RoundRobin<K, T> {
     private final Function<K, ?> partyOf;
 
     /** Both maps are in the order of their turns. */
-    private final SequencedMap<Object, SequencedMap<K, Queue<T>>> parties = new LinkedHashMap<>();
+    private final SequencedMap<Object, SequencedMap<K, Deque<T>>> parties = new LinkedHashMap<>();
 
     private int size;
 
@@ -25,10 +26,19 @@ public final class RoundRobin<K, T> {
     }
 
     public void add(K sender, T item) {
-        parties.computeIfAbsent(partyOf.apply(sender), _ -> new LinkedHashMap<>(2))
-                .computeIfAbsent(sender, _ -> new ArrayDeque<>(2))
-                .add(item);
+        itemsOf(sender).addLast(item);
         size++;
+    }
+
+    /** Adds it ahead of its sender's other items. */
+    public void addFirst(K sender, T item) {
+        itemsOf(sender).addFirst(item);
+        size++;
+    }
+
+    private Deque<T> itemsOf(K sender) {
+        return parties.computeIfAbsent(partyOf.apply(sender), _ -> new LinkedHashMap<>(2))
+                .computeIfAbsent(sender, _ -> new ArrayDeque<>(2));
     }
 
     /** What {@link #remove} would give. */
@@ -43,7 +53,7 @@ public final class RoundRobin<K, T> {
 
     /** Takes the next item. If its party {@code keepsItsTurn}, any further item of that party's comes next. */
     public T remove(boolean keepsItsTurn) {
-        SequencedMap<K, Queue<T>> senders = parties.firstEntry().getValue();
+        SequencedMap<K, Deque<T>> senders = parties.firstEntry().getValue();
         Queue<T> items = senders.firstEntry().getValue();
         T item = items.remove();
         endTurn(senders, items.isEmpty(), keepsItsTurn);

@@ -132,7 +132,7 @@ final class BidRoutes {
 
     private void answer(Request request, Entries entries, Answers answers, long arrivedNs) {
         metrics.answered(answers, System.nanoTime() - arrivedNs);
-        for (int i = 0; i < entries.count() && request.caller().isUnknown(); i++) {
+        for (int i = 0; i < entries.count() && !request.caller().hasHadReceipt(); i++) {
             if (answers.answers().get(i) instanceof Answers.Acknowledged) {
                 request.caller().gotReceipt(entries.key(i));
             }

@@ -79,11 +79,10 @@ public final class Caller {
     public void proved(VerifyingKey key) {
         party = key;
         provedAccount = true;
-        table.proved(this, key);
-        httpTable.proved(this, key);
+        takePlace(key);
     }
 
-    /** Whether a receipt would tell anything new of it. */
+    /** Whether it has neither proved an account nor had a receipt. */
     public boolean isUnknown() {
         return !hadReceipt && !provedAccount;
     }
@@ -95,8 +94,23 @@ public final class Caller {
 
     public void gotReceipt(VerifyingKey bidder) {
         hadReceipt = true;
-        table.gotReceipt(this, bidder);
-        httpTable.gotReceipt(this, bidder);
+        takePlace(provedAccount ? party : bidder);
+    }
+
+    public boolean hasHadReceipt() {
+        return hadReceipt;
+    }
+
+    private synchronized void takePlace(Object account) {
+        for (ConnectionTable<Caller> places : List.of(table, httpTable)) {
+            if (!provedAccount) {
+                places.gotReceipt(this, account);
+            } else if (hadReceipt) {
+                places.bids(this, account);
+            } else {
+                places.proved(this, account);
+            }
+        }
     }
 
     /** A flood asks again as soon as it is refused, so a stranger is not listened to for a moment after each refusal. */

@@ -161,7 +161,7 @@ final class ConnectionAcceptor implements AutoCloseable {
 
     private StrangerGate.Turns strangersTurns(EventLoop loop) {
         Supplier<FairQueue> queue = () -> turnsOn(loop, Runnable::run, Integer.MAX_VALUE);
-        return new StrangerGate.Turns(queue.get(), queue.get(), queue.get());
+        return new StrangerGate.Turns(queue.get().newestFirst(), queue.get(), queue.get());
     }
 
     private void enter(Caller caller) {

@@ -12,9 +12,11 @@ import java.util.function.Function;
  *
  * <p>A connection is no stranger once it has proved an account. Nor is it once it has had a receipt, which is all that
  * some clients can show. A receipt counts for less and has a cap of its own, because a bid can be copied.
+ * One that has done both counts for most, so no reader takes a bidder's place. Among equals, those that have places keep them.
+ * If newcomers took them, a crowd that is too large would cost everyone a handshake for each request.
  */
 final class ConnectionTable<C> {
-    /** Of one account, for each of the two ways to be known. Past it, the oldest is a stranger again. */
+    /** Of one account, for each of the ways to be known. Past it, the oldest is a stranger again. */
     static final int MOST_PER_ACCOUNT = 16;
 
     /** A bare socket costs its sender almost nothing, so past this part of the table they displace only each other. */
@@ -28,7 +30,12 @@ final class ConnectionTable<C> {
     private final Groups<C> strangers = new Groups<>();
     private final Groups<C> receipted = new Groups<>();
     private final Groups<C> proved = new Groups<>();
-    private final List<Groups<C>> all = List.of(handshaking, strangers, receipted, proved);
+    private final Groups<C> bidding = new Groups<>();
+
+    /** The first gives way first. */
+    private final List<Groups<C>> known = List.of(receipted, proved, bidding);
+
+    private final List<Groups<C>> all = List.of(handshaking, strangers, receipted, proved, bidding);
     private long most;
 
     ConnectionTable(long most, Function<C, Object> address) {
@@ -41,11 +48,11 @@ final class ConnectionTable<C> {
     }
 
     synchronized int known() {
-        return receipted.size() + proved.size();
+        return receipted.size() + proved.size() + bidding.size();
     }
 
     synchronized boolean isKnown(C connection) {
-        return receipted.contains(connection) || proved.contains(connection);
+        return known.stream().anyMatch(groups -> groups.contains(connection));
     }
 
     /** Returns the connection that must be closed to make room, if one must. */
@@ -59,7 +66,7 @@ final class ConnectionTable<C> {
     synchronized List<C> resize(long newMost) {
         most = newMost;
         while (hasTooManyKnown()) {
-            demoteOne();
+            addStranger(lowestKnown().removeOldestOfLargest());
         }
         List<C> displaced = new ArrayList<>();
         while (size() > most) {
@@ -86,16 +93,26 @@ final class ConnectionTable<C> {
         }
     }
 
+    /** It has proved the account, and had a receipt. */
+    synchronized void bids(C connection, Object account) {
+        if (remove(connection)) {
+            addKnown(bidding, account, connection);
+        }
+    }
+
     /** Returns whether it was in the table. */
     synchronized boolean remove(C connection) {
         return all.stream().anyMatch(groups -> groups.remove(connection));
     }
 
     private void addKnown(Groups<C> groups, Object account, C connection) {
-        if (groups.add(account, connection) > MOST_PER_ACCOUNT) {
+        int ofAccount = groups.add(account, connection);
+        if (ofAccount > MOST_PER_ACCOUNT) {
             addStranger(groups.removeOldestOf(account));
         } else if (hasTooManyKnown()) {
-            demoteOne();
+            Groups<C> lowest = lowestKnown();
+            boolean givesWay = lowest.equals(groups) && ofAccount == groups.largestSize();
+            addStranger(givesWay ? groups.removeOldestOf(account) : lowest.removeOldestOfLargest());
         }
     }
 
@@ -103,8 +120,8 @@ final class ConnectionTable<C> {
         return known() > most - Math.ceilDiv(most, PARTS_FOR_STRANGERS);
     }
 
-    private void demoteOne() {
-        addStranger((receipted.size() > 0 ? receipted : proved).removeOldestOfLargest());
+    private Groups<C> lowestKnown() {
+        return known.stream().filter(groups -> groups.size() > 0).findFirst().orElseThrow();
     }
 
     private C displace() {

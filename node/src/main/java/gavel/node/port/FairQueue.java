@@ -27,6 +27,7 @@ public final class FairQueue {
     private final RoundRobin<Sender, Task> tasks = new RoundRobin<>(Sender::party);
     private final EqualParts<Sender> parts = new EqualParts<>(Sender::party);
 
+    private boolean newestFirst;
     private long helping;
     private long helped;
     private long weight;
@@ -52,6 +53,12 @@ public final class FairQueue {
         return this;
     }
 
+    /** A sender's latest task goes ahead of its others. */
+    synchronized FairQueue newestFirst() {
+        newestFirst = true;
+        return this;
+    }
+
     /** Returns false if the task is refused. */
     public boolean offer(Object from, int taskWeight, Runnable action) {
         Sender sender = new Sender(from instanceof Caller caller ? caller.party() : from, from);
@@ -59,7 +66,12 @@ public final class FairQueue {
             if (!hasRoom(sender, taskWeight)) {
                 return false;
             }
-            tasks.add(sender, new Task(sender, taskWeight, action));
+            Task task = new Task(sender, taskWeight, action);
+            if (newestFirst) {
+                tasks.addFirst(sender, task);
+            } else {
+                tasks.add(sender, task);
+            }
             parts.add(sender, taskWeight);
             weight += taskWeight;
             if (turns == mostTurns) {

@@ -64,6 +64,10 @@ final class Groups<M> {
         return oldest;
     }
 
+    int largestSize() {
+        return largestFirst.getFirst().members.size();
+    }
+
     M removeOldestOfLargest() {
         return removeOldestOf(largestFirst.getFirst().key);
     }

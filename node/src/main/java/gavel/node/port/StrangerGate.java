@@ -9,7 +9,8 @@ import java.util.Queue;
 /**
  * Stands before TLS on whichever thread has a stranger's connection, and passes on what arrives only in its turn. A
  * connection's first bytes have a queue of their own, so a newcomer waits for other newcomers and not for a flood.
- * So has its very first read, the costly one of a handshake. It then waits behind the other handshakes once, and not at each step.
+ * So has its very first read, the costly one of a handshake. There the newest goes first. In a storm the oldest is about to be
+ * displaced or given up, so a queue in order would spend all its time on handshakes that never end.
  */
 final class StrangerGate extends ChannelInboundHandlerAdapter {
     /** Enough for a handshake, a proof and a few bids. */

@@ -67,6 +67,32 @@ class ConnectionTableTest {
         assertThat(closed).doesNotContain(handshaking);
     }
 
+    @Test
+    void aCrowdOfReadersThatIsTooLargeDisplacesOnlyItsLatecomers() {
+        List<Socket> early = crowd("shared", MOST / 2);
+        early.forEach(socket -> table.proved(socket, socket.number()));
+        for (int i = 0; i < 10 * MOST; i++) {
+            Socket reader = connect("shared");
+            table.proved(reader, reader.number());
+        }
+
+        assertThat(closed).isNotEmpty().doesNotContainAnyElementsOf(early);
+    }
+
+    @Test
+    void aBidderTakesAReadersPlaceAndNoReaderTakesItBack() {
+        crowd("shared", MOST).forEach(reader -> table.proved(reader, reader.number()));
+        Socket bidder = connect("shared");
+        table.proved(bidder, "bidder");
+        table.bids(bidder, "bidder");
+        for (int i = 0; i < 10 * MOST; i++) {
+            Socket reader = connect("shared");
+            table.proved(reader, reader.number());
+        }
+
+        assertThat(closed).doesNotContain(bidder);
+    }
+
     private List<Socket> crowd(String address, int count) {
         return IntStream.range(0, count).mapToObj(_ -> connect(address)).toList();
     }
