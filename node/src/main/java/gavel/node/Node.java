@@ -112,7 +112,10 @@ public final class Node implements AutoCloseable {
             metrics.watch(workers);
             metrics.watch(validator.self().closeTimes());
             metrics.watch(store, database.folder());
-            metrics.gauge("read_budget_cores", "The cores that reads and handshakes may use", server.budget()::cores);
+            metrics.gauge(
+                    "read_budget_cores",
+                    "The cores that reads and handshakes may use",
+                    () -> Math.min(server.budget().cores(), workers.count()));
             metrics.gauge("client_connections", "Open connections to the API", server::connections);
             metrics.gauge(
                     "client_connections_known",
