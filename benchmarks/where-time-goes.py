@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints where a day's time went on separate machines, as tables in Markdown.
 
-    benchmarks/where-time-goes.py AUCTION_NAME CLOSE_UNIX_MS FOLDER
+    benchmarks/where-time-goes.py AUCTION_NAME CLOSE_UNIX_MS FOLDER [MACHINES_TO_LEAVE_OUT...]
 
 FOLDER has one folder for each machine, with its validators' logs, if any, and the file of `machine-samples.py`.
 """
@@ -70,7 +70,7 @@ def table(head, rows):
 
 def steps(validators, close):
     rows = []
-    for step in validators[0].steps:
+    for step in max((machine.steps for machine in validators), key=len):
         times = {machine: machine.steps[step] for machine in validators if step in machine.steps}
         last = max(times, key=times.__getitem__)
         use = ", ".join(f"{name} {last.rate(COLUMNS[name], close, close + max(250, times[last])):.1f}" for name in ("computing", "stolen", "idle"))
@@ -91,16 +91,19 @@ def use(title, machines, close, moments):
     table([f"cores of the median {title}", *COLUMNS, "threads, running/waiting for a core"], rows)
 
 
-def main(auction, close_ms, folder):
+def main(auction, close_ms, folder, *left_out):
     machines, close = defaultdict(list), int(close_ms)
     for samples in sorted(Path(folder).rglob("*.samples")):
+        if samples.parent.name in left_out:
+            continue
         machine = Machine(samples, auction)
         machines["finished" if machine.steps else "gone" if machine.validates else "load"].append(machine)
     validators = machines["finished"]
     print(f"{len(validators)} validators settled, and {len(machines['gone'])} did not.\n")
     steps(validators, close)
-    moments = [("", ms) for ms in (-90_000, -10_000, -2000, -500)]
-    moments += [(f"({phase})", percentile([machine.steps[phase] for machine in validators], 0.9)) for phase in PHASES]
+    moments = [("", ms) for ms in (-90_000, -10_000, -3000, -1000)]
+    moments += [(f"({phase})", percentile([machine.steps[phase] for machine in validators if phase in machine.steps], 0.9))
+                for phase in PHASES]
     moments.append(("", moments[-1][1] + 1000))
     use("validator", validators, close, moments)
     if machines["load"]:

@@ -64,6 +64,7 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [Restarts](restarts.md) | a start files its bids again, and keeps no checkpoint |
 | [Archiving on a running validator](live-archiving.md) | the process lends its store to the command |
 | [A lean tick](lean-tick.md) | where a tick's processor time goes, and what each change gained |
+| [Where the time goes](where-the-time-goes.md) | the day on separate machines, phase by phase, beside its limit |
 | [Fewer wakings and packets](thrift.md) | small messages ride on ticks; sweeps, one thread and slower waves lost |
 | [Protocol versions](protocol-versions.md) | a hello offers a range, so that validators can upgrade one at a time |
 | [Editions of the rules](editions.md) | how a running cluster changes its rules at one block, with no operator's step |

@@ -5,3 +5,66 @@
 On one 32-core machine, 21 validators and the load starve each other, and there is no round trip. So a run there cannot say how much of
 the rush and the close is arithmetic, and how much is waiting for messages or for the slowest machine. That needs four cores for each validator:
 21 machines, and 14 for the load, 20 ms apart. The days are the standard one with 1% of late bids, calm and with 7 validators silent from 3 s before the close.
+
+## The method
+
+`benchmarks/machine-samples.py` runs on every machine, and reads the kernel's counters for the processors, the disk, TCP and each thread four times a second.
+`benchmarks/where-time-goes.py` joins them with the steps that each validator logs. The machines are virtual, with four AMD EPYC cores and AVX-512, and their traffic passes through
+tunnels on those same cores. "Sending" is the tunnel's threads. "Kernel" overlaps with it. The kernel's own figures come from sampling, so a row can add up to a little more or less than four.
+
+## Before the speed work of 6.0.0 (3a8ab191)
+
+Each day ran once, on one cluster, with a client for each account. The real day's rehearsal did not exist yet, so these are bare days.
+
+| | calm | 7 silent | the limit, and how it was counted |
+| --- | --- | --- | --- |
+| timely bids missed | 3 | **42,238** | 0 |
+| typical wait, ms | 120 | 125 | 62: the client's round trip, and 3.5 ticks of 10.5 ms of travel and 1.2 of syncing |
+| slowest 1%, ms (one load host's 107,000 bids) | 268 | 2,892 | 74: a bid that has just missed a tick waits for one more |
+| rush wait, ms | 551 | 5,603 | 110, and 250 with 7 gone, as estimated for 4.0.0 |
+| results, s | 3.09 | 13.3 | about 0.5: 24 trips of 10.5 ms, and about one core-second of arithmetic that needs the cut or the blinds, on four cores |
+| CPU a bid, µs | 1,518 | 1,590 | 350, from [programs that each do one step](../docs/performance.md#the-roofline) |
+| promises | held | 205 bids were passed over | |
+
+**When the machines finished,** in ms after the close. With 7 silent, only the other 14 are counted.
+
+| phase | calm: half | 90% | last | 7 silent: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| voting has stopped | 3 | 36 | 74 | 40 | 83 | 140 |
+| the cut is in the log | 361 | 389 | 484 | 1,850 | 1,896 | 1,945 |
+| the cut's batches are checked | 459 | 981 | 1,400 | 2,306 | 3,920 | 4,320 |
+| the rows are hashed, beside the next phase | 1,989 | 3,068 | 3,512 | 3,917 | 8,207 | 9,204 |
+| all shares are combined | 1,937 | 1,943 | 1,953 | 10,285 | 10,441 | 10,615 |
+| the heads are open | 2,877 | 2,904 | 3,137 | 12,818 | 13,112 | 13,122 |
+| the result is served | 3,026 | 3,061 | 3,107 | 13,253 | 13,261 | 13,269 |
+
+**What the median validator's four cores did,** up to the 90%.
+
+| calm | computing | kernel | stolen | idle | of which sending | disk busy | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 90 to 10 s before the close | 0.64 | 0.64 | 0.56 | 2.31 | 0.59 | 8% | 16,000 |
+| the last second | 1.83 | 1.23 | 0.20 | 0.67 | 1.04 | 16% | 46,000 |
+| until the cut is logged | 2.59 | 0.91 | 0.16 | 0.29 | 0.77 | 5% | 23,000 |
+| until the shares are combined | 2.27 | 1.08 | 0.32 | 0.23 | 0.96 | 5% | 30,000 |
+| until the heads are open | 2.39 | 0.69 | 0.20 | 0.55 | 0.58 | 1% | 16,000 |
+
+| 7 silent | computing | kernel | stolen | idle | of which sending | disk busy | TCP segments a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 to 3 s before the close | 1.33 | 1.03 | 0.11 | 1.43 | 0.92 | 14% | 37,000 |
+| 3 to 1 s before | 1.28 | 1.32 | 0.11 | 1.11 | 1.22 | 6% | 42,000 |
+| the last second | 1.72 | 1.28 | 0.22 | 0.55 | 1.18 | 11% | 51,000 |
+| until the cut is logged | 1.84 | 1.24 | 0.24 | 0.46 | 1.08 | 2% | 42,000 |
+| until the shares are combined | 1.25 | 1.16 | 0.11 | 1.38 | 0.98 | 2% | 39,000 |
+| until the heads are open | 1.02 | 0.42 | 0.04 | 2.51 | 0.31 | 1% | 25,000 |
+
+**Why the last ones were last.** In nearly every phase of both days they were slower machines, which had lost 1.3 to 2.3 of their four cores to other tenants. None had more work.
+On the calm day the quorum left them behind, so the tail of the result is 46 ms. With 7 silent, two such machines were among the 14, and everybody waited for them.
+
+### What it says
+
+- **The calm rush mostly waits** for ticks, with over two cores idle until the last 10 s. Its last second is busy, and a third of that is packets. A validator sends about 18 segments for each bid of its own.
+- **The calm close is busy, but not with the opening.** Its workers get about 1.25 cores. The compiler takes 0.3 to 0.5, and late bids take most of the rest: they open 417 connections a second at each validator, only to be told `closed`.
+- **With 7 silent the cluster collapses, and it is coordination that fails.** The bytes sent fell from 21 to 13 MB a second and the disks went quieter, while packets rose and the median validator had a core idle.
+  A slower tick carried less, and clients answered with more requests. After the close 72,000 unanswered bids went on asking for 10 s, on the cores that the two slow machines needed for shares.
+
+My guess had been that this day would look like 4.0.0's, at about 500 ms and 4 s. That run had no late bids, and its machines were not starved.
