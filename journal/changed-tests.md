@@ -233,3 +233,9 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 | test | change | why |
 | --- | --- | --- |
 | `IdleTablesTest.noWriteIsLostWhileAnotherThreadMovesThePages` | replaced by `aTableThatAnotherThreadMayBeWritingKeepsItsPagesUntilItIsAtRest` | pages no longer move beside a write, so the test now checks that they do not |
+
+## With shares closer to the close
+
+| test | change | why |
+| --- | --- | --- |
+| `LinkedOpeningTest.linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds` | now `...BeforeTheLastBids`. The chunks must still wait at 5 s of 10, where it was 2, and be through at 7.5 s, where it was 4.5 | it pinned the old wait, which [was changed on purpose](the-close.md) |

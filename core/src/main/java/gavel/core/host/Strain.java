@@ -35,13 +35,17 @@ public final class Strain {
         return queuedNs + receiptsTakeNs;
     }
 
+    public boolean hasSlowReceipts() {
+        return unackedNs > Timer.STRAIN.ns();
+    }
+
     /**
      * Whether work that can wait should. Receipts are very slow, or so few validators are left that this one's delays
      * would be everyone's.
      */
     public boolean isHigh() {
         int fewLeft = Math.min(cluster.size() - 1, cluster.quorum() + (cluster.size() - cluster.quorum()) / 3);
-        return unackedNs > Timer.STRAIN.ns()
+        return hasSlowReceipts()
                 || (unackedNs > 0 && liveness.heardWithin(Timer.STRAIN.ns() / 2) <= fewLeft);
     }
 }

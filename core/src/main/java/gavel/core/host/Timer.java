@@ -175,7 +175,11 @@ public enum Timer {
     OPENING_ROUND(ofMillis(20)),
     /** Between the jobs that look for heads during bidding. Each ends with a copy of a bit for every entry. */
     BETWEEN_FILINGS(ofMillis(100)),
-    /** The least that a chunk waits for links to its heads, and how often a quiet process looks for those that are due. */
+    /** The same in the last seconds, when every head that is found late is work for after the close. */
+    BETWEEN_LAST_FILINGS(ofMillis(25)),
+    /** A chunk that is whole so near the close does not wait for links. */
+    LAST_BIDS(ofSeconds(2)),
+    /** How often a quiet process looks for the chunks that have waited long enough for links. */
     LINK_WAIT(ofSeconds(1)),
     /** So near the close a slow receipt is a lost bid, and share work gets only the time that receipts leave. */
     LAST_SECONDS(ofSeconds(5)),
@@ -183,7 +187,7 @@ public enum Timer {
      * How long a lane's last bids are left for more to join them. A busy lane fills a chunk sooner, and a whole chunk
      * costs less than its pieces.
      */
-    LANE_END(ofSeconds(1)),
+    LANE_END(ofMillis(200)),
     /** A chunk that is found so long after its last bid most likely has a combination elsewhere. */
     COMBINED_AFTER(ofSeconds(2)),
     /** The wait for a combination, before another peer is asked. */

@@ -114,13 +114,13 @@ final class AnswerCollector {
      */
     private void noteOverdue(List<Integer> awaited, long nowNs) {
         Turns turns = parts.turns();
-        long turnNs = turns.turnNs();
+        long turnNs = turns.answerNs();
         int factor = leniency * turns.busyFactor();
         long comparedNs = usualNs + (usualNs == NEVER ? 0 : factor * Math.max(usualNs, turnNs / 4));
         for (int validator : awaited) {
             long sinceNs = Objects.requireNonNull(askedNs.get(validator));
             boolean slow = nowNs - sinceNs > comparedNs || turns.waitedNs(sinceNs) > factor * turnNs;
-            boolean behind = parts.peers().isOverloaded(validator) && nowNs - sinceNs > leniency * turns.retryNs() / 2;
+            boolean behind = parts.peers().isOverloaded(validator) && nowNs - sinceNs > leniency * turns.leastAnswerNs() / 2;
             if ((slow || behind) && overdue.add(validator) && !behind && usualNs != NEVER) {
                 parts.peers().wasSlow(validator);
             }

@@ -151,7 +151,7 @@ final class Attempt {
     }
 
     private AnswerCollector collect(Collection<Integer> members) {
-        List<Integer> order = parts.peers().prefer(state.order).stream()
+        List<Integer> order = parts.peers().prefer(parts.turns().members(state.order)).stream()
                 .sorted(Comparator.<Integer, Boolean>comparing(validator -> !members.contains(validator))
                         .thenComparingInt(validator -> timesReplaced.getOrDefault(validator, 0)))
                 .toList();

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the firm lanes and the reserves into chunks. Shares are made only of these and of what {@link LaneEnds}
+ * Divides the firm lanes and the reserves into chunks. Shares are made only of these and of what {@link HeadStart}
  * takes from the same lanes, so none is ever made of a bid that could still miss the cut.
  */
 final class Chunks {

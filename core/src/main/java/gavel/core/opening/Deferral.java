@@ -88,9 +88,11 @@ final class Deferral {
         return due.reversed();
     }
 
-    /** A longer wait would save a few more shares, but would crowd the work together just when receipts need the cores. */
+    /**
+     * A chunk waits for seven tenths of the time that is left until the last bids, which do not wait at all. A longer wait
+     * would save shares, but would leave more of them for the close.
+     */
     private boolean isDue(long stampNs, long seenNs) {
-        long spareNs = closeNs - Timer.LAST_SECONDS.ns() - stampNs;
-        return seenNs - stampNs >= Math.max(Timer.LINK_WAIT.ns(), spareNs / 2);
+        return seenNs - stampNs >= (closeNs - Timer.LAST_BIDS.ns() - stampNs) / 10 * 7;
     }
 }

@@ -128,7 +128,8 @@ final class HeadFinder {
 
     private void pause() {
         pausing = true;
-        self.host().after(Timer.BETWEEN_FILINGS.duration(), () -> {
+        boolean isLate = self.host().wallNs() >= auction.listing().closeNs() - Timer.LAST_BIDS.ns();
+self.host().after(isLate ? Timer.BETWEEN_LAST_FILINGS.duration() : Timer.BETWEEN_FILINGS.duration(), () -> {
             pausing = false;
             advance();
         });

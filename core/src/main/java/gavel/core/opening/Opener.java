@@ -15,6 +15,9 @@ final class Opener {
 
     private static final int MAX_TAKEN_OVER = 8;
 
+    /** Members have little time in the last seconds. A request that queued would ask for heads that links have since taken. */
+    private static final int MAX_WHILE_CLOSING = 2;
+
     private final Parts parts;
     private final Consumer<ChunkState> review;
     private final Map<ChunkId, Attempt> attempts = new LinkedHashMap<>();
@@ -48,7 +51,8 @@ final class Opener {
                 .sorted(Comparator.comparingInt(turns::place))
                 .toList();
         for (ChunkState state : due) {
-            if (attempts.size() < (turns.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER)) {
+            int most = turns.closing() ? MAX_WHILE_CLOSING : turns.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER;
+if (attempts.size() < most) {
                 turns.take(state);
                 begin(state);
             }

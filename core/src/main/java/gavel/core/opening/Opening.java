@@ -70,7 +70,7 @@ public final class Opening {
     private final Runnable onChange;
     private final Purpose purpose;
     private final Parts parts;
-    private final LaneEnds laneEnds;
+    private final HeadStart headStart;
     private final Sharer sharer;
     private final CombinationStore combinations;
     private final Opener opener;
@@ -132,7 +132,7 @@ public final class Opening {
                 chunks);
 
         sharedCounts = new SharedCounts(self.store(), auction.id());
-        laneEnds = new LaneEnds(parts, lanes);
+        headStart = new HeadStart(parts, lanes);
         sharer = new Sharer(parts, this::review);
         combinations = new CombinationStore(parts, this::progress);
         opener = new Opener(parts, this::review);
@@ -170,13 +170,8 @@ public final class Opening {
             return;
         }
         parts.turns().refresh();
-        boolean yields = !parts.turns().closed()
-                && self.host().wallNs() >= auction.listing().closeNs() - Timer.LAST_SECONDS.ns();
-        parts.jobs()
-                .limit(
-                        !yields
-                                ? Integer.MAX_VALUE
-                                : self.strain().isHigh() ? 0 : self.host().spareWorkers());
+        boolean yields = parts.turns().closing();
+        parts.jobs().limit(yields ? spareWorkers() : Integer.MAX_VALUE);
         parts.finder().advance();
         boolean moreBlinds = parts.blinds().refresh();
         List<ChunkState> found = parts.chunks().discover();
@@ -203,9 +198,9 @@ public final class Opening {
         combinations.fetchOverdue();
         opener.advance();
         if (yields) {
-            laneEnds.workAhead();
+            headStart.whileClosing();
         } else if (parts.turns().closed() && !parts.turns().hurried()) {
-            laneEnds.advance();
+            headStart.afterTheClose();
         }
         releaser.advance();
         unblinder.advance();
@@ -280,6 +275,12 @@ public final class Opening {
     /** A job keeps the priority that it starts with, so this rises at the close and does not wait for the cut. */
     private Priority priority() {
         return parts.turns().closed() && auction.stage() != Stage.SETTLED ? Priority.NORMAL : Priority.BACKGROUND;
+    }
+
+    /** With few validators left, any one's delay is every receipt's. */
+    private int spareWorkers() {
+        int spare = self.host().spareWorkers();
+        return self.strain().hasSlowReceipts() ? 0 : self.strain().isHigh() ? Math.min(1, spare) : spare;
     }
 
     private void onHeads(boolean stricter) {

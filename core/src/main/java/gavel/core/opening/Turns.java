@@ -1,5 +1,6 @@
 package gavel.core.opening;
 
+import java.math.BigInteger;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.opening.ChunkState.Uncombined;
@@ -36,6 +37,10 @@ final class Turns {
     private final Auction auction;
     private final PeerHealth peers;
     private final Jobs jobs;
+
+    /** A lane's chunks have neighbours for openers. With steps of one those would all ask the same few, and leave others idle. */
+    private final int stride;
+
     private long sinceNs;
     private long backloggedNs = Long.MIN_VALUE;
     private long longestBacklogNs;
@@ -45,6 +50,11 @@ final class Turns {
         this.auction = auction;
         this.peers = peers;
         this.jobs = jobs;
+        int size = self.cluster().size();
+        this.stride = IntStream.iterate(Math.ceilDiv(size, 3), steps -> steps + 1)
+                .filter(steps -> BigInteger.valueOf(steps).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
+                .findFirst()
+                .orElseThrow();
         restart();
     }
 
@@ -61,6 +71,16 @@ final class Turns {
                 .boxed()
                 .sorted(Comparator.comparingLong(validator -> lots[validator - 1]))
                 .toList();
+    }
+
+    /**
+     * Every validator once, in the order in which they are asked for shares. It goes round from the chunk's opener. So each
+     * opener's chunks have one quorum and one blind, and their keys cost less to check.
+     */
+    List<Integer> members(List<Integer> order) {
+        int size = self.cluster().size();
+        int first = order.stream().filter(peers::isWilling).findFirst().orElse(self.validator());
+        return IntStream.range(0, size).mapToObj(step -> (first - 1 + step * stride) % size + 1).toList();
     }
 
     /** Takes in the latest heartbeats. */
@@ -110,9 +130,18 @@ final class Turns {
         return self.host().monotonicNs() - Math.clamp(backloggedNs, beganNs, beganNs + longestPauseNs);
     }
 
-    /** How long an opener has for a chunk, or a member for an answer. */
+    /** How long an opener has for a chunk. */
     long turnNs() {
         return Math.clamp(JOBS_IN_A_TURN * jobs.longJobNs(), retryNs(), Timer.LONGEST_TURN.ns());
+    }
+
+    /** How long a member has for an answer. That is short before an opener's turn is, since a spare costs little. */
+    long answerNs() {
+        return Math.clamp(JOBS_IN_A_TURN * jobs.longJobNs(), leastAnswerNs(), Timer.LONGEST_TURN.ns());
+    }
+
+    long leastAnswerNs() {
+        return closing() || closed() ? Timer.TURN.ns() : Timer.EARLY_TURN.ns();
     }
 
     /** How long to wait for an answer before asking again, which costs next to nothing. */
@@ -128,6 +157,11 @@ final class Turns {
     /** Whether bidding has ended, by this validator's clock or by the log. */
     boolean closed() {
         return hurried() || self.host().wallNs() >= auction.listing().closeNs();
+    }
+
+    /** Whether bidding is in its last seconds, when share work must both hurry and give way to receipts. */
+    boolean closing() {
+        return !closed() && self.host().wallNs() >= auction.listing().closeNs() - Timer.LAST_SECONDS.ns();
     }
 
     /** Whether someone is waiting for the result, as opposed to working ahead of the close. */

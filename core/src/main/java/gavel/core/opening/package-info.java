@@ -6,7 +6,7 @@
  *
  * <ol>
  *   <li>{@code Chunks} cuts it from a firm lane. Its {@code Source} is its ciphertexts, and its {@code ChunkState} how
- *       far it has got. {@code LaneEnds} starts on each lane's last before the cut.
+ *       far it has got. {@code HeadStart} makes shares near the close before they are asked for.
  *   <li>Its {@code Opener} makes an {@code Attempt}: it asks a quorum of <em>members</em> for blinded shares, combines
  *       them into a {@code Proposal}, and has the members confirm that. {@code Sharer} is a member's side.
  *   <li>{@code CombinationStore} verifies and stores the combination, by the members' signed <em>testimony</em>.

@@ -38,8 +38,8 @@ class LinkedOpeningTest {
     }
 
     @Test
-    void linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastSeconds() {
-        all.agenda.runFor(ofSeconds(2));
+    void linkedChunksWaitForMoreLinksAndAreThroughBeforeTheLastBids() {
+        all.agenda.runFor(ofSeconds(5));
         assertThat(all.sent(Shared.class)).isNotEmpty();
         assertThat(ofTheChain(all)).isEmpty();
         all.agenda.runFor(ofMillis(2_500));

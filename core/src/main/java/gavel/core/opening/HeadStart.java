@@ -15,10 +15,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Starts on each lane's last chunk before the cut, while the workers would be idle. Where that chunk ends is not known
- * yet, but its firm entries are certain to be in it. Their shares are kept until it is whole.
+ * Near the close, makes the shares that an opener is likely to ask for while the workers would be idle. Those are of the
+ * chunks that wait for their openers, and of each lane's last. Where that ends is not known yet, but its firm entries
+ * are certain to be in it.
  */
-final class LaneEnds {
+final class HeadStart {
+    /** A day without links can have thousands waiting. */
+    private static final int MOST_CHUNKS_AHEAD = 256;
+
     private record Task(ChunkId chunk) {}
 
     private final Parts parts;
@@ -27,34 +31,62 @@ final class LaneEnds {
     /** How far into its lane each chunk has been shared. */
     private final Map<ChunkId, Integer> sharedUntil = new HashMap<>();
 
-    LaneEnds(Parts parts, FirmLanes lanes) {
+    HeadStart(Parts parts, FirmLanes lanes) {
         this.parts = parts;
         this.lanes = lanes;
     }
 
-    /** For the last seconds of bidding. With many shards, most of what is left at the close would be in quiet lanes' ends. */
-    void workAhead() {
+    /** With many shards, most of what is left at the close would be in quiet lanes' ends. */
+    void whileClosing() {
         long oldNs = parts.self().host().wallNs() - Timer.LANE_END.ns();
         for (ChunkId id : parts.chunks().unfinished()) {
             List<CheckedBatch> firm = lanes.firm(id.lane().orElseThrow());
             int from = unshared(id);
             if (from < parts.heads().length(id.lane().orElseThrow())
                     && Run.holding(firm, from).batch().stampNs() < oldNs
-                    && expectsToBeAsked(id)) {
+                    && expectsToBeAsked(parts.turns().order(id))) {
                 parts.jobs().addOptional(new Task(id), () -> extend(id));
             }
         }
+        offerWholeChunks();
     }
 
-    /** Between the close and the cut. */
-    void advance() {
+    /** Until the cut. */
+    void afterTheClose() {
         for (ChunkId id : parts.chunks().unfinished()) {
-            if (expectsToBeAsked(id)) {
+            if (expectsToBeAsked(parts.turns().order(id))) {
                 parts.jobs().add(Step.SHARE, parts.self().validator(), new Task(id), () -> extend(id));
             } else {
                 parts.jobs().addOptional(new Task(id), () -> extend(id));
             }
         }
+    }
+
+    /** The oldest few. They are added last, and the oldest of all last, since optional work begins with the newest. */
+    private void offerWholeChunks() {
+        parts.chunks().uncombined().stream()
+                .limit(MOST_CHUNKS_AHEAD)
+                .filter(state -> needsShares(state) && expectsToBeAsked(state.order))
+                .limit(2L * parts.self().host().workers())
+                .toList()
+                .reversed()
+                .forEach(state -> parts.jobs().addOptional(new Task(state.id), () -> share(state)));
+    }
+
+    private boolean needsShares(ChunkState state) {
+        return state.stage() instanceof ChunkState.Uncombined given
+                && !given.begunElsewhere
+                && unshared(state.id) < state.id.end();
+    }
+
+    private Optional<Job<?>> share(ChunkState state) {
+        Places skipped = parts.heads().needless(state.id);
+        return parts.gate()
+                .permit(Form.BLINDED)
+                .filter(_ -> needsShares(state))
+                .flatMap(permit -> Jobs.job(
+                        () -> state.source.shares(skipped, permit, Form.BLINDED),
+                        _ -> sharedUntil.put(state.id, state.id.end())));
     }
 
     private Optional<Job<?>> extend(ChunkId id) {
@@ -81,8 +113,8 @@ final class LaneEnds {
         return sharedUntil.getOrDefault(id, id.start());
     }
 
-    private boolean expectsToBeAsked(ChunkId id) {
-        return parts.turns().order(id).stream()
+    private boolean expectsToBeAsked(List<Integer> order) {
+        return parts.turns().members(order).stream()
                 .filter(parts.peers()::isAble)
                 .limit(parts.self().cluster().quorum())
                 .anyMatch(validator -> validator == parts.self().validator());
