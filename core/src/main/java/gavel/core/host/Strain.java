@@ -45,7 +45,6 @@ public final class Strain {
      */
     public boolean isHigh() {
         int fewLeft = Math.min(cluster.size() - 1, cluster.quorum() + (cluster.size() - cluster.quorum()) / 3);
-        return hasSlowReceipts()
-                || (unackedNs > 0 && liveness.heardWithin(Timer.STRAIN.ns() / 2) <= fewLeft);
+        return hasSlowReceipts() || (unackedNs > 0 && liveness.heardWithin(Timer.STRAIN.ns() / 2) <= fewLeft);
     }
 }

@@ -120,7 +120,8 @@ final class AnswerCollector {
         for (int validator : awaited) {
             long sinceNs = Objects.requireNonNull(askedNs.get(validator));
             boolean slow = nowNs - sinceNs > comparedNs || turns.waitedNs(sinceNs) > factor * turnNs;
-            boolean behind = parts.peers().isOverloaded(validator) && nowNs - sinceNs > leniency * turns.leastAnswerNs() / 2;
+            boolean behind =
+                    parts.peers().isOverloaded(validator) && nowNs - sinceNs > leniency * turns.leastAnswerNs() / 2;
             if ((slow || behind) && overdue.add(validator) && !behind && usualNs != NEVER) {
                 parts.peers().wasSlow(validator);
             }

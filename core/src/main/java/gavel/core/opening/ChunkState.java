@@ -52,6 +52,13 @@ final class ChunkState {
         /** A boxed position, as each withdrawal has. */
         private static final int BYTES_PER_SHUT = 20;
 
+        /** A bit for each member. */
+        long quorum() {
+            return combination.members().stream()
+                    .mapToLong(member -> 1L << member)
+                    .sum();
+        }
+
         long heapBytes() {
             return (long) Element.SIZE * combination.claim().elements().size()
                     + (long) BYTES_PER_PROOF * combination.proofs().size()

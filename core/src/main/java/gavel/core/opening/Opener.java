@@ -52,7 +52,7 @@ final class Opener {
                 .toList();
         for (ChunkState state : due) {
             int most = turns.closing() ? MAX_WHILE_CLOSING : turns.place(state) == 0 ? MAX_ATTEMPTS : MAX_TAKEN_OVER;
-if (attempts.size() < most) {
+            if (attempts.size() < most) {
                 turns.take(state);
                 begin(state);
             }

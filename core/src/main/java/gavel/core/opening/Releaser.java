@@ -22,9 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Releaser {
     private record Task(String name) {}
 
+    private record Verdict(Optional<OpenBlinds> open, boolean isProved) {}
+
     private static final Task CHECK = new Task("check the blinds");
     private static final Task RELEASE = new Task("release");
     private static final Task VERIFY = new Task("verify a release");
+    private static final Task TRY = new Task("open the blinds with releases that are not verified");
     private static final Task OPEN = new Task("open the blinds");
 
     private final Parts parts;
@@ -38,6 +41,7 @@ final class Releaser {
     private @Nullable SealedBlinds sealed;
     private @Nullable Release own;
     private long askedNs;
+    private boolean verifying;
 
     Releaser(Parts parts, Auction auction, Consumer<OpenBlinds> onOpen) {
         this.parts = parts;
@@ -65,7 +69,13 @@ final class Releaser {
         }
         if (verified.size() >= self.cluster().quorum()) {
             add(self.validator(), OPEN, () -> open(blinds));
-        } else {
+        } else if (!verifying
+                && unverified.values().stream().allMatch(it -> it.releases().size() == 1)) {
+            if (unverified.size() >= self.cluster().quorum()) {
+                add(self.validator(), TRY, () -> tryUnverified(blinds));
+            }
+        } else if (!parts.jobs().isRunning(Step.BLINDS, self.validator(), TRY)) {
+            verifying = true;
             List.copyOf(unverified.keySet()).forEach(sender -> add(sender, VERIFY, () -> verify(blinds, sender)));
         }
     }
@@ -115,6 +125,19 @@ final class Releaser {
                 }));
     }
 
+    /** Unless someone lies, the first quorum's releases open every blind, and that is a tenth of the work of verifying them. */
+    private Optional<Job<?>> tryUnverified(SealedBlinds blinds) {
+        List<ProvedShares> quorum = unverified.values().stream()
+                .flatMap(release -> release.releases().stream())
+                .limit(self.cluster().quorum())
+                .toList();
+        return Jobs.job(() -> blinds.openUnverified(quorum), open -> {
+            verifying = true;
+            open.ifPresentOrElse(this::onOpened, this::advance);
+        });
+    }
+
+    /** A whole quorum's may have come from a peer that did not need to verify them. */
     private Optional<Job<?>> verify(SealedBlinds blinds, int sender) {
         Release release = unverified.remove(sender);
         if (release == null || verified.size() >= self.cluster().quorum()) {
@@ -123,20 +146,35 @@ final class Releaser {
         List<ProvedShares> fresh = release.releases().stream()
                 .filter(shares -> !verified.containsKey(shares.validator()))
                 .toList();
-        return Jobs.job(() -> fresh.stream().allMatch(shares -> shares.verify(blinds.ciphertexts())), right -> {
-            if (right) {
-                fresh.forEach(shares -> verified.put(shares.validator(), shares));
-            } else {
-                parts.peers().caught(sender);
-            }
-            advance();
-        });
+        return Jobs.job(
+                () -> {
+                    Optional<OpenBlinds> open = blinds.openUnverified(release.releases());
+                    return new Verdict(
+                            open,
+                            open.isEmpty() && fresh.stream().allMatch(shares -> shares.verify(blinds.ciphertexts())));
+                },
+                verdict -> {
+                    if (verdict.open().isPresent()) {
+                        onOpened(verdict.open().get());
+                    } else if (verdict.isProved()) {
+                        fresh.forEach(shares -> verified.put(shares.validator(), shares));
+                    } else {
+                        parts.peers().caught(sender);
+                    }
+                    advance();
+                });
+    }
+
+    private void onOpened(OpenBlinds open) {
+        if (!isOpen()) {
+            onOpen.accept(open);
+        }
     }
 
     private Optional<Job<?>> open(SealedBlinds blinds) {
         List<ProvedShares> quorum =
                 verified.values().stream().limit(self.cluster().quorum()).toList();
-        return Jobs.job(() -> blinds.open(quorum), onOpen);
+        return Jobs.job(() -> blinds.open(quorum), this::onOpened);
     }
 
     private void add(int sender, Task task, Jobs.Plan plan) {

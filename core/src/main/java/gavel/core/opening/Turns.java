@@ -1,6 +1,5 @@
 package gavel.core.opening;
 
-import java.math.BigInteger;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.opening.ChunkState.Uncombined;
@@ -9,6 +8,7 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.ChunkId;
 import gavel.wire.Domain;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,7 +52,8 @@ final class Turns {
         this.jobs = jobs;
         int size = self.cluster().size();
         this.stride = IntStream.iterate(Math.ceilDiv(size, 3), steps -> steps + 1)
-                .filter(steps -> BigInteger.valueOf(steps).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
+                .filter(steps ->
+                        BigInteger.valueOf(steps).gcd(BigInteger.valueOf(size)).equals(BigInteger.ONE))
                 .findFirst()
                 .orElseThrow();
         restart();
@@ -80,7 +81,9 @@ final class Turns {
     List<Integer> members(List<Integer> order) {
         int size = self.cluster().size();
         int first = order.stream().filter(peers::isWilling).findFirst().orElse(self.validator());
-        return IntStream.range(0, size).mapToObj(step -> (first - 1 + step * stride) % size + 1).toList();
+        return IntStream.range(0, size)
+                .mapToObj(step -> (first - 1 + step * stride) % size + 1)
+                .toList();
     }
 
     /** Takes in the latest heartbeats. */

@@ -33,9 +33,6 @@ final class Unblinder {
     /** From a later place, the chunk is most likely missing only here. */
     private static final int LAST_PLACE_TO_SEND = 2;
 
-    /** Fewer cost more in messages and signatures. More are harder to spread over the witnesses. */
-    private static final int HEADS_IN_A_BUNDLE = 512;
-
     private record Preparation(ChunkId chunk) {}
 
     /** Made for the combination and the heads that the chunk had then. A bar can change the first alone. */
@@ -98,6 +95,7 @@ final class Unblinder {
                 own.add(state);
             }
         }
+        own.sort(Comparator.comparingLong(state -> ((Locked) state.stage()).quorum()));
         bundles(own)
                 .forEach(bundle ->
                         parts.jobs().add(Step.UNBLIND, self.validator(), bundle.getFirst().id, () -> unblind(bundle)));
@@ -135,7 +133,7 @@ final class Unblinder {
         for (ChunkState state : states) {
             int more = state.headCount(parts.heads());
             if (bundles.isEmpty()
-                    || heads + more > HEADS_IN_A_BUNDLE
+                    || heads + more > ChunkId.MAX_SIZE
                     || bundles.getLast().size() == OpenedBundle.MAX_CHUNKS) {
                 bundles.add(new ArrayList<>());
                 heads = 0;

@@ -1,10 +1,13 @@
 package gavel.crypto.tdh2;
 
+import gavel.crypto.group.Group;
 import gavel.crypto.group.Points;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.group.Weights;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -21,25 +24,29 @@ public final class KeyCheck {
     /** Someone's keys for a run, with what they must follow from. */
     public record Run(Elements u, Elements blinded, Scalar blind, Elements keys) {}
 
-    /** Many short runs cost no more than one long one. Whoever can predict {@code random} can pass off wrong keys. */
+    /** Runs with one blind cost no more than one long run. Whoever can predict {@code random} can pass off wrong keys. */
     public static boolean allPass(List<Run> runs, RandomGenerator random) {
         if (runs.stream().anyMatch(run -> run.keys().size() != run.u().size())) {
             return false;
         }
+        Map<Scalar, List<Run>> byBlind = new LinkedHashMap<>();
+        runs.forEach(run ->
+                byBlind.computeIfAbsent(run.blind(), _ -> new ArrayList<>()).add(run));
+        List<Run> sorted = byBlind.values().stream().flatMap(List::stream).toList();
         byte[] seed = new byte[32];
         random.nextBytes(seed);
-        Points keys = joined(runs, Run::keys);
+        Points keys = joined(sorted, Run::keys);
         List<Scalar> weights = Weights.deriveShort(seed, keys.size());
-        List<Scalar> timesBlinds = new ArrayList<>();
-        for (Run run : runs) {
-            weights.subList(timesBlinds.size(), timesBlinds.size() + run.u().size())
-                    .forEach(weight -> timesBlinds.add(weight.multiply(run.blind())));
+        List<Points> sumsOfU = new ArrayList<>();
+        int from = 0;
+        for (List<Run> group : byBlind.values()) {
+            Points u = joined(group, Run::u);
+            sumsOfU.add(u.weightedSum(weights.subList(from, from + u.size())));
+            from += u.size();
         }
-        Points removed = joined(runs, Run::blinded).subtract(keys).weightedSum(weights);
-        return keys.allValid()
-                && removed.subtract(joined(runs, Run::u).weightedSum(timesBlinds))
-                        .identities()
-                        .get(0);
+        Points removed = joined(sorted, Run::blinded).subtract(keys).weightedSum(weights);
+        Points blinded = Group.standard().concat(sumsOfU).weightedSum(List.copyOf(byBlind.keySet()));
+        return keys.allValid() && removed.subtract(blinded).identities().get(0);
     }
 
     private static Points joined(List<Run> runs, Function<Run, Elements> part) {

@@ -51,15 +51,32 @@ public final class SealedBlinds {
 
     /** Opens them with exactly a quorum's releases, which the caller has verified, and leaves out the wrong ones. */
     public OpenBlinds open(List<ProvedShares> releases) {
+        List<Optional<Scalar>> values = firstCopies(releases);
+        open(releases, values, i -> values.get(blinds.get(i).validator() - 1).isEmpty());
+        return new OpenBlinds(List.copyOf(values), List.copyOf(releases));
+    }
+
+    /** Opens them with releases that nobody has verified, if every blind comes out right. Its logged key shows that. */
+    public Optional<OpenBlinds> openUnverified(List<ProvedShares> releases) {
+        if (!Quorum.isQuorum(
+                        ciphertexts.key(),
+                        releases.stream().map(ProvedShares::validator).toList())
+                || releases.stream().anyMatch(release -> release.shares().size() != blinds.size())) {
+            return Optional.empty();
+        }
+        return Optional.of(new OpenBlinds(List.copyOf(firstCopies(releases)), List.copyOf(releases)))
+                .filter(open -> !blinds.isEmpty() && blinds.stream().allMatch(blind -> open.has(blind.validator())));
+    }
+
+    /** An honest validator's first copy is right, so the others are seldom needed. */
+    private List<Optional<Scalar>> firstCopies(List<ProvedShares> releases) {
         List<Optional<Scalar>> values =
                 new ArrayList<>(Collections.nCopies(ciphertexts.key().validators(), Optional.empty()));
-        // An honest validator's first copy is right, so the others are seldom needed.
         open(
                 releases,
                 values,
                 i -> i == 0 || blinds.get(i - 1).validator() != blinds.get(i).validator());
-        open(releases, values, i -> values.get(blinds.get(i).validator() - 1).isEmpty());
-        return new OpenBlinds(List.copyOf(values), List.copyOf(releases));
+        return values;
     }
 
     private void open(List<ProvedShares> releases, List<Optional<Scalar>> values, IntPredicate wanted) {
