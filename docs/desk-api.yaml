@@ -12,7 +12,7 @@ info:
 
     With the header `Prefer: respond-async`, a slow call answers 202 and a ticket, with which its answer is collected.
 
-    The desk stores and sends nothing of an instruction until a quorum has answered it. In an outage it waits in memory:
+    The desk stores and sends nothing of an instruction until a quorum has answered it, or for `put` has given the time in the last 15 s. In an outage it waits in memory:
 
     - **Without a ticket** it waits for 30 to 60 s. Status 503 then says that nothing was sent, and that nothing will be. It is dropped
       if its caller hangs up first, but a caller that has no answer cannot know whether it had been sent by then.
@@ -59,6 +59,16 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Book"}}}}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Booked"}}}}
+        "202": {$ref: "#/components/responses/UnderWay"}
+        default: {$ref: "#/components/responses/Problem"}
+  /api/auctions/{auction}/put:
+    post:
+      operationId: put
+      summary: A direct instruction. It sets and withdraws lines, or sets the book, and reads no bids. Any number may be on their way.
+      parameters: [{$ref: "#/components/parameters/auction"}, {$ref: "#/components/parameters/given"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Direct"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
         default: {$ref: "#/components/responses/Problem"}
   /api/auctions/{auction}/bids:
@@ -207,6 +217,33 @@ components:
         changed: {type: integer}
         withdrawn: {type: integer}
         unchanged: {type: integer}
+    Direct:
+      type: object
+      additionalProperties: false
+      properties:
+        bids: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        withdrawals: {type: array, items: {$ref: "#/components/schemas/Row"}, description: Each has only a lot and perhaps a line.}
+        book: {type: boolean, description: Whether the bids are the whole book. It then has no withdrawals.}
+        allow: {type: array, items: {$ref: "#/components/schemas/SlipKind"}}
+    Saved:
+      type: object
+      additionalProperties: false
+      required: [conclusion, rows, overridesBeforeNs, alerts]
+      properties:
+        conclusion: {type: string, enum: [confirmed, unconfirmed, needs_attention], description: Confirmed means that every row is saved and there is no alert. It does not say what stands.}
+        rows: {type: array, items: {$ref: "#/components/schemas/SavedRow"}, description: The bids and then the withdrawals. A book has one row for its commit.}
+        overridesBeforeNs: {$ref: "#/components/schemas/Time"}
+        alerts: {type: array, items: {type: string}}
+    SavedRow:
+      type: object
+      additionalProperties: false
+      required: [lot, line, slot, verdict]
+      properties:
+        lot: {type: string}
+        line: {type: string, description: Empty for a book and for a whole lot.}
+        slot: {$ref: "#/components/schemas/Digest"}
+        verdict: {type: string, enum: [saved, unconfirmed, refused]}
+        why: {type: string}
     Form:
       description: |
         An instruction. For `again` the rows are the bids to leave out. `allow` has the ids of the slips that are meant.

@@ -10,6 +10,12 @@ from gavel_desk import Auction, Declined, Desk, DeskError, Unconfirmed
 
 def give(auction: Auction, verb: str, rows: list[dict[str, str]]) -> dict[str, Any]:
     try:
+        if verb in ("put", "put_book"):
+            if rows and "amount" not in rows[0]:
+                auction.withdraw(rows[0]["lot"], *(row["line"] for row in rows if "line" in row))
+            else:
+                getattr(auction, verb)(rows)
+            return {"verdict": "confirmed"}
         if verb == "set":
             auction.set_book(rows)
         return {"verdict": "confirmed", "bids": [asdict(bid) | {"state": "acknowledged"} for bid in auction.book()]}

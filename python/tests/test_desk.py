@@ -3,7 +3,7 @@
 import os
 import shutil
 import signal
-from datetime import datetime
+from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -68,6 +68,23 @@ def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
     assert auction.book() == []
     with pytest.raises(TimeoutError):
         auction.awards(timeout=0.1)
+
+
+def test_lines_are_put_and_withdrawn_with_no_read(market, desk):
+    auction = desk.auction(market.list("direct"))
+    assert len(auction.put_book(BOOK).slots) == 1
+    saved = auction.put([{"lot": "cable", "amount": 45}, {"lot": "second", "amount": 2, "quantity": 5, "line": 2}])
+    assert len(saved.slots) == 2
+    assert saved.overrides_before < datetime.now(UTC)
+    auction.withdraw("first")
+    auction.withdraw("second", 1)
+    for line in (None, "", 0):
+        with pytest.raises(BadInput, match="nothing was sent"):
+            auction.withdraw("cable", line)
+    with pytest.raises(BadInput, match="allow="):
+        auction.put([{"lot": "cable", "amount": 501}])
+    assert standing(auction) == {"second 2.00 5 ", "cable 45.00 None "}
+    auction.withdraw_all()
 
 
 def test_a_row_is_added_to_a_listed_book_and_a_gap_is_a_mistake_only_where_there_are_deposits(market, desk):
@@ -176,6 +193,7 @@ def test_the_answers_are_as_the_openapi_file_says(market, desk, address):
     form = {"json": {"kind": "replace", "rows": rows}}
     bodies = {
         "setBook": {"json": {"rows": rows}},
+        "put": {"json": {"bids": rows, "withdrawals": [{"lot": "second"}]}},
         "plan": form,
         "send": form,
         "readFile": {"content": "lot,amount\na,1"},

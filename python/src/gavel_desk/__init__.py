@@ -2,7 +2,7 @@
 
 from .desk import Auction, Desk
 from .errors import BadInput, Cancelled, Declined, DeskError, NeedsAttention, Unavailable, Unconfirmed
-from .records import Award, Bid, Booked, ListedBid, Lot, Statement, WinningBid
+from .records import Award, Bid, Booked, ListedBid, Lot, Saved, Statement, WinningBid
 
 __all__ = [
     "Auction",
@@ -17,6 +17,7 @@ __all__ = [
     "ListedBid",
     "Lot",
     "NeedsAttention",
+    "Saved",
     "Statement",
     "Unavailable",
     "Unconfirmed",

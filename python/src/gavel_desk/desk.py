@@ -7,14 +7,16 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from functools import cached_property
+from itertools import islice
 from typing import Any, Literal, get_args
 
 from .connection import Connection
 from .errors import BadInput, Cancelled, Declined, NeedsAttention, Unavailable, Unconfirmed
-from .records import Award, Bid, Booked, ListedBid, Lot, Statement, WinningBid
-from .rows import Rows, encode
+from .records import Award, Bid, Booked, ListedBid, Lot, Saved, Statement, WinningBid
+from .rows import Rows, encode, encode_lines
 
 _RETRY_S = 0.5
+_MOST_REASONS = 20
 _HASHED_LINE_DIGITS = 32
 
 Slip = Literal["range", "deposit", "further", "unread"]
@@ -58,7 +60,7 @@ class Auction:
         self.id: str = info["id"]
         self.name: str = info["name"]
         self.stage: str = info["stage"]
-        self.close = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=int(info["closeNs"]) // 1000)
+        self.close = _time(info["closeNs"])
         self._first_info = info
         self._connection = connection
         self._path = f"auctions/{self.id}/"
@@ -86,24 +88,27 @@ class Auction:
         `allow` names the kinds of slip that are meant.
         """
         given_ns = time.time_ns()
-        if self._has_namesake:
-            raise BadInput(
-                f"this could repeat a book for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
-            )
-        if not set(allow) <= set(get_args(Slip)):
-            raise BadInput(f"nothing was sent: allow is a list that may have {get_args(Slip)}, not {allow!r}")
-        encoded = encode(rows, lambda lot: self._deliveries.get(lot), self._takes_deposits)
-        try:
-            answer = self._connection.post(self._path + "book", {"rows": encoded, "allow": list(allow)}, given_ns)
-        except Declined:
-            with suppress(Declined, Unconfirmed):
-                self._require_held(self._info())
-            raise
-        if answer["verdict"] != "confirmed":
-            error = NeedsAttention if answer["verdict"] == "needs_attention" else Unconfirmed
-            raise error("\n".join(answer["reasons"]))
+        answer = self._instruct("book", {"rows": self._encode(rows)}, allow, given_ns)
+        _require_confirmed(answer["verdict"], answer["reasons"])
         counts = {count: answer[count] for count in ("placed", "changed", "withdrawn", "unchanged")}
         return Booked(commit=answer.get("commit"), notes=answer.get("notes", []), **counts)
+
+    def put(self, rows: Rows, *, allow: Collection[Slip] = ()) -> Saved:
+        """Sets each row's line, whatever it holds, and leaves the other bids alone. It reads none of them.
+
+        It returns once every row has a verified receipt. Only `book` says what stands.
+        """
+        given_ns = time.time_ns()
+        return self._put({"bids": self._encode(rows)}, allow, given_ns)
+
+    def put_book(self, rows: Rows, *, allow: Collection[Slip] = ()) -> Saved:
+        """Sets the book as `set_book` does, but returns with its receipt and reads no bids."""
+        given_ns = time.time_ns()
+        return self._put({"bids": self._encode(rows), "book": True}, allow, given_ns)
+
+    def withdraw(self, lot: str, *lines: int | str) -> Saved:
+        """Withdraws these lines of the lot, or with none all of its bids. Like `put`, it reads no bids."""
+        return self._put({"withdrawals": encode_lines(lot, lines)}, (), time.time_ns())
 
     def withdraw_all(self) -> Booked:
         """Sets the empty book."""
@@ -141,6 +146,29 @@ class Auction:
         deadline = time.monotonic() + timeout
         self._require_held(self._wait_for("end", deadline))
         return [_award(award) for award in self._wait_for("awards", deadline)]
+
+    def _encode(self, rows: Rows) -> list[dict[str, object]]:
+        return encode(rows, lambda lot: self._deliveries.get(lot), self._takes_deposits)
+
+    def _put(self, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Saved:
+        answer = self._instruct("put", body, allow, given_ns)
+        whys = (f"{row['lot'] or 'the book'}: {row['why']}" for row in answer["rows"] if "why" in row)
+        _require_confirmed(answer["conclusion"], [*answer["alerts"], *islice(whys, _MOST_REASONS)])
+        return Saved([row["slot"] for row in answer["rows"]], _time(answer["overridesBeforeNs"]))
+
+    def _instruct(self, path: str, body: dict[str, object], allow: Collection[Slip], given_ns: int) -> Any:
+        if self._has_namesake:
+            raise BadInput(
+                f"this could repeat bids for an earlier {self.name}. For the latest, use desk.auction({self.id!r})"
+            )
+        if not set(allow) <= set(get_args(Slip)):
+            raise BadInput(f"nothing was sent: allow is a list that may have {get_args(Slip)}, not {allow!r}")
+        try:
+            return self._connection.post(self._path + path, body | {"allow": list(allow)}, given_ns)
+        except Declined:
+            with suppress(Declined, Unconfirmed):
+                self._require_held(self._info())
+            raise
 
     def _wait_for(self, what: str, deadline: float) -> Any:
         outage = None
@@ -182,6 +210,16 @@ class Auction:
             "line": bid["line"] if len(bid["line"]) == _HASHED_LINE_DIGITS else int(bid["line"]),
             "slot": bid["slot"],
         }
+
+
+def _require_confirmed(conclusion: str, reasons: list[str]) -> None:
+    if conclusion != "confirmed":
+        error = NeedsAttention if conclusion == "needs_attention" else Unconfirmed
+        raise error("\n".join(reasons))
+
+
+def _time(ns: str) -> datetime:
+    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=int(ns) // 1000)
 
 
 def _money(text: str | None) -> Decimal | None:

@@ -18,7 +18,7 @@ class Unavailable(Declined):
 
 
 class Unconfirmed(DeskError):
-    """It is not known which bids count. Setting the book again is safe."""
+    """It is not known which bids count. Making the same call again is safe."""
 
 
 class NeedsAttention(DeskError):

@@ -78,6 +78,17 @@ class Booked:
 
 
 @dataclass(frozen=True)
+class Saved:
+    """A direct instruction that has its receipts. It overrides what was given for its lines before `overrides_before`.
+
+    `slots` has one for each row, or for a book that of its commit.
+    """
+
+    slots: list[str]
+    overrides_before: datetime
+
+
+@dataclass(frozen=True)
 class WinningBid:
     """It got `filled` of its `quantity` MW. Both are None on a lot that is sold whole."""
 

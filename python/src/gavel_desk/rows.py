@@ -55,6 +55,17 @@ def encode(rows: Rows, deliveries: Deliveries, takes_deposits: Callable[[], bool
     return encoded
 
 
+def encode_lines(lot: object, lines: Iterable[object]) -> list[dict[str, str]]:
+    """A line that is empty or None is a mistake, since it would otherwise name all of the lot's."""
+    try:
+        rows = [{"lot": _text(lot), "line": _line(line)} for line in lines]
+        if any(not row["line"].strip() for row in rows):
+            raise ValueError("a line cannot be empty")
+        return rows or [{"lot": _text(lot)}]
+    except ValueError as error:
+        raise BadInput(f"nothing was sent: {error}") from error
+
+
 def _each(rows: Rows) -> Iterable[object]:
     if isinstance(rows, PolarsFrame):
         return rows.to_dicts()

@@ -26,6 +26,8 @@ enum Feature {
     BOOKS,
     /** The trader gives no single bid or change. A history always has this if it may. */
     ONLY_BOOKS,
+    /** Direct instructions. */
+    PUTS,
     DEPOSITS,
     /** Programs that bid on a line without a read. */
     SEALERS,

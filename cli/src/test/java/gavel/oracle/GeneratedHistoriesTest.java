@@ -21,6 +21,7 @@ class GeneratedHistoriesTest {
                 "all",
                 "only_books curves several two_machines backups postponements outages late_entries lost_receipts",
                 "books references damaged_keys",
+                "puts books lines several two_machines postponements late_news slow_links stalls sleep outages",
                 "crowded curves references several two_machines postponements late_news stalls sleep slow_links",
                 "crowded lines several references slots books postponements",
             })

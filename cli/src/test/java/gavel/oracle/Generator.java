@@ -125,6 +125,8 @@ final class Generator {
             case PLACE, ADD, SET ->
                 !files.isEmpty() && mayRepeat(verb) && chance(30) ? again(pick(files)) : newFile(verb);
             case REPLACE, WITHDRAW -> has(Feature.CHANGE_FILES, 15) ? names(verb) : List.of(name(verb));
+            case PUT_BOOK -> !files.isEmpty() && chance(30) ? again(pick(files)) : newFile(Verb.SET);
+            case PUT -> stated.isEmpty() || chance(70) ? newFile(verb) : List.of(place());
             case AGAIN, RESEND, LIST -> List.of();
         };
         rows.stream().filter(row -> row.ask().isPresent()).forEach(stated::add);
@@ -133,12 +135,15 @@ final class Generator {
                 ? Via.SEALER
                 : wasPostponed && verb.instructs() && has(Feature.LATE_NEWS, 15)
                         ? Via.BEHIND
-                        : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
+                        : verb.puts() && chance(50) ? Via.JAVA : pick(List.of(Via.COMMAND, Via.FILE, Via.JAVA));
         return new Command(
                 machine, via, fault == Fault.DAMAGED_KEY && !verb.instructs() ? Fault.NONE : fault, verb, rows);
     }
 
     private Verb verb() {
+        if (has(Feature.PUTS, 35)) {
+            return has(Feature.BOOKS, 25) || features.contains(Feature.ONLY_BOOKS) ? Verb.PUT_BOOK : Verb.PUT;
+        }
         if (has(Feature.BOOKS, 28)) {
             return Verb.SET;
         }
@@ -220,6 +225,12 @@ final class Generator {
                 .toList();
     }
 
+    /** A lot, or one of its lines. */
+    private Row place() {
+        return new Row(
+                pick(stated).lot(), Ask.NONE, "", has(Feature.LINES, 60) ? random.nextInt(1, 3) : 0, 0, Ask.NONE);
+    }
+
     private Row name(Verb verb) {
         Row bid = chance(50) ? stated.getLast() : pick(stated);
         Ask ask = verb == Verb.REPLACE ? ask(bid.lot(), 0) : has(Feature.CHANGE_FILES, 25) ? bid.ask() : Ask.NONE;
@@ -238,7 +249,7 @@ final class Generator {
     }
 
     private boolean mayRepeat(Verb verb) {
-        return verb == Verb.SET || features.contains(Feature.REPEATS);
+        return verb == Verb.SET || verb.puts() || features.contains(Feature.REPEATS);
     }
 
     private Ask ask(String lot, int odd) {

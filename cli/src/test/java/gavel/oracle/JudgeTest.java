@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** With no fault, the manual leaves a command one outcome. So the model must object to any other. */
 class JudgeTest {
-    private static final String CALM = "curves references several lines books two_machines postponements";
+    private static final String CALM = "curves references several lines books puts two_machines postponements";
     private static final List<List<Played>> HISTORIES = LongStream.rangeClosed(1, 30)
             .mapToObj(seed -> Oracle.play(Generator.history(Feature.parse(CALM), seed)))
             .toList();

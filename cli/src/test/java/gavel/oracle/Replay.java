@@ -25,7 +25,8 @@ import java.util.Optional;
  * that pass in memory, so a failure here is an interface's own, or shows that the paper validators differ from real ones.
  */
 final class Replay {
-    private static final String CALM = "curves references several lines slots books two_machines postponements bars";
+    private static final String CALM =
+            "curves references several lines slots books puts two_machines postponements bars";
 
     /** A desk would resend at a moment of its own, so these go through the command line alone. */
     private static final String STORMY = "references books two_machines outages failed_reads late_entries";
@@ -115,7 +116,7 @@ final class Replay {
             case COMMAND, FILE, JAVA -> true;
             case DESK -> command.verb() != Verb.RESEND;
             case SEALER, BEHIND -> false;
-            case PYTHON -> setsOrLists;
+            case PYTHON -> setsOrLists || command.verb().puts();
             case TYPESCRIPT ->
                 !closed
                         && (changes || command.verb() == Verb.LIST)

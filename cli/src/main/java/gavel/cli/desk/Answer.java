@@ -5,6 +5,7 @@ import gavel.cli.Failure;
 import gavel.client.trader.BookNotSet;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
+import gavel.client.trader.Saved;
 import gavel.client.trader.Slip;
 import gavel.protocol.file.Json;
 import io.vertx.core.buffer.Buffer;
@@ -47,6 +48,7 @@ record Answer(int status, Object body) {
         return switch (body) {
             case Outcome outcome -> outcome.conclusion() == Outcome.Conclusion.CONFIRMED;
             case Booked booked -> booked.verdict() == Outcome.Conclusion.CONFIRMED;
+            case Saved saved -> saved.conclusion() == Outcome.Conclusion.CONFIRMED;
             default -> false;
         };
     }

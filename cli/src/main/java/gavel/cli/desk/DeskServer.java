@@ -51,7 +51,11 @@ final class DeskServer implements AutoCloseable {
     }
 
     /** The body of a call that sends bids. */
-    private record Body(Form form, Attempt attempt) {}
+    private record Body(Form form, Request request, Attempt attempt) {
+        Body(Form form, Attempt attempt) {
+            this(form, form.request(), attempt);
+        }
+    }
 
     private final Gate gate = new Gate();
     private final Tickets tickets = new Tickets();
@@ -142,6 +146,13 @@ final class DeskServer implements AutoCloseable {
                             Booked.of(bids.send(request, book.consent(), progress, caller)));
         });
 
+        take(router.post(AUCTION + "put"), desk, http -> {
+            Form.Direct direct = Json.decode(Form.Direct.class, bytes(http));
+            return new Body(
+                    direct.form(),
+                    direct.request(),
+                    (bids, request, _, caller) -> Futures.join(bids.put(request, direct.consent(), caller)));
+        });
         Answer tooLarge = Answer.problem(413, "The file or book is larger than " + (Sheet.MAX_BYTES >> 20) + " MiB.");
         router.errorHandler(413, tooLarge::send);
     }
@@ -187,8 +198,8 @@ final class DeskServer implements AutoCloseable {
             Instruction instruction,
             Optional<Backlog.Place> place,
             Progress progress) {
-        Request request = body.form().request();
-        Supplier<Object> attempt = () -> body.attempt().make(desk.get().bids(auction), request, progress, instruction);
+        Supplier<Object> attempt =
+                () -> body.attempt().make(desk.get().bids(auction), body.request(), progress, instruction);
         if (place.isEmpty()) {
             return instruction.persist(CompletableFuture.allOf(), Futures.PATIENCE, attempt);
         }

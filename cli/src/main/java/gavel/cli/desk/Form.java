@@ -2,6 +2,7 @@ package gavel.cli.desk;
 
 import gavel.client.trader.BidName;
 import gavel.client.trader.Consent;
+import gavel.client.trader.Put;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
@@ -177,6 +178,47 @@ record Form(
 
         Consent consent() {
             return new Consent(allow.orElse(Set.of()), Set.of());
+        }
+    }
+
+    /**
+     * A direct instruction from a program.
+     *
+     * @param book whether the bids are the whole book
+     */
+    record Direct(
+            Optional<List<Row>> bids,
+            Optional<List<Row>> withdrawals,
+            Optional<Boolean> book,
+            Optional<Set<Slip.Kind>> allow) {
+        Request request() {
+            Form placing = new Form(Kind.PLACE, bids.orElse(List.of()));
+            Form ending = new Form(Kind.WITHDRAW, withdrawals.orElse(List.of()));
+            if (!isBook()) {
+                return new Request.Puts(Stream.concat(
+                                placing.each(Row::wish).stream().map(Put::bid),
+                                ending.each(Row::name).stream().map(Put.Withdrawal::new))
+                        .toList());
+            } else if (bids.isEmpty() || !ending.rows().isEmpty()) {
+                throw new IllegalArgumentException(
+                        "a book lists its bids, even if there are none, and has no withdrawals");
+            }
+            return new Request.Book(placing.each(Row::wish));
+        }
+
+        /** As pages list it while it waits. */
+        Form form() {
+            return isBook() || !bids.orElse(List.of()).isEmpty()
+                    ? new Form(isBook() ? Kind.BOOK : Kind.PLACE, bids.orElse(List.of()))
+                    : new Form(Kind.WITHDRAW, withdrawals.orElse(List.of()));
+        }
+
+        Consent consent() {
+            return new Consent(allow.orElse(Set.of()), Set.of());
+        }
+
+        private boolean isBook() {
+            return book.orElse(false);
         }
     }
 

@@ -40,6 +40,7 @@ import picocli.CommandLine.Parameters;
             BidCommand.Own.class,
             Changing.Replace.class,
             Changing.Withdraw.class,
+            Putting.class,
             Placing.Again.class,
             BidCommand.Receipt.class
         })

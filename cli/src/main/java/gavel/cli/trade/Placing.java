@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,38 +78,12 @@ abstract class Placing extends Sending {
         @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 1234.50 or 1234,50.")
         private Money amount;
 
-        @Option(
-                names = "--quantity",
-                paramLabel = "MW",
-                converter = Megawatts.class,
-                description = "Whole MW, on a lot that is sold by the megawatt. AMOUNT is then the price for each MWh.")
-        private @Nullable Integer quantity;
-
-        @Option(
-                names = "--deposit",
-                paramLabel = "AMOUNT",
-                description = "Validators see it. Default: the lot's listed deposit, or else the account's flat one.")
-        private @Nullable Money deposit;
-
-        @Option(
-                names = "--reference",
-                paramLabel = "TEXT",
-                description = "Your own name for it, which decides its line on a lot that is sold by the megawatt. "
-                        + "Its text stays on this machine.")
-        private String reference = "";
-
-        @Option(
-                names = "--line",
-                paramLabel = "NUMBER",
-                description =
-                        "Your own number for it among your bids on the lot. Default: 1, unless its reference decides.")
-        private String line = "";
+        @Mixin
+        private BidOptions bid;
 
         @Override
         Request request(Trader trader) {
-            Wish wish = Wish.of(lot, amount, Optional.ofNullable(deposit), reference)
-                    .onLine(line);
-            return new Request.Place(List.of(quantity == null ? wish : wish.withQuantity(quantity)));
+            return new Request.Place(List.of(bid.wish(lot, amount)));
         }
 
         @Override

@@ -1,47 +1,26 @@
 package gavel.cli.trade;
 
-import gavel.cli.AuctionOption;
 import gavel.cli.Errors;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.TableOptions;
 import gavel.client.Client;
-import gavel.client.ClusterException;
-import gavel.client.Futures;
-import gavel.client.clock.Moment;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Consent;
-import gavel.client.trader.NotSent;
-import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Outcome.Verdict;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Request;
 import gavel.client.trader.Trader;
 import gavel.protocol.Listing;
-import gavel.sheet.Mistakes;
 import java.io.UncheckedIOException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 
-/** A command that sends one request, and reports what came of it. */
-abstract class Sending extends TraderAction {
-    static final int MOST_SHOWN = 20;
-
-    @Mixin
-    private AuctionOption which;
-
-    private final Moment typed = Launch.moment(System.getProperty("gavel.launched", ""));
-
-    /** The command runs again after a handover, and a pipe can be read only once. */
-    private @Nullable Request read;
-
+/** A command that sends one request, and reads what then stands. */
+abstract class Sending extends Instructing {
     /** The terms of the auction that the request went to. */
     private @Nullable Listing listing;
 
@@ -52,58 +31,25 @@ abstract class Sending extends TraderAction {
         }
     }
 
-    /** Reads the command's words, and its file if it has one. */
-    abstract Request request(Trader trader);
-
     abstract Consent consent();
 
     /** Prints the result. It throws if that is a failure for this command alone. */
     abstract void report(Client client, Outcome outcome);
 
-    /** A command that is held up must not override one that was typed after it. */
     @Override
-    final Moment given() {
-        return typed;
+    final void getReady(Bids bids) {
+        bids.getReadyForOne();
     }
 
     @Override
-    protected final Exit run(Client client, Trader trader) {
-        // A large file takes about as long to read as the cluster does.
-        CompletableFuture<Bids> found =
-                CompletableFuture.supplyAsync(() -> find(client, trader), Thread::startVirtualThread);
-        Request request = read == null ? request(trader) : read;
-        read = request;
-        Iterator<CompletableFuture<Bids>> first = List.of(found).iterator();
-        Bids bids = NotSent.retrying(
-                Futures.PATIENCE, () -> first.hasNext() ? Futures.join(first.next()) : find(client, trader));
-
+    final Exit give(Client client, Trader trader, Bids bids, Request request) {
         Outcome outcome;
         try (LazyBar bar = new LazyBar(total -> progress("Sending", total))) {
             outcome = bids.send(request, consent(), bar);
-        } catch (NothingSent e) {
-            throw explained(e);
         }
         listing = trader.bids(outcome.auction()).listing();
         report(client, outcome);
         return finish(outcome);
-    }
-
-    private Bids find(Client client, Trader trader) {
-        try {
-            Bids meant = trader.bids(which.meant(client, trader));
-            meant.getReadyForOne();
-            return meant;
-        } catch (ClusterException e) {
-            throw e.isRefusal() ? e : new NotSent(e);
-        }
-    }
-
-    private static Failure explained(NothingSent refusal) {
-        List<String> faults = Stream.concat(
-                        refusal.mistakes().stream(),
-                        refusal.slips().stream().map(slip -> slip.message() + ". " + Allowances.remedy(slip)))
-                .toList();
-        return new Failure(Exit.BAD_INPUT, Mistakes.describe("nothing was sent", faults));
     }
 
     private Exit finish(Outcome outcome) {

@@ -46,12 +46,23 @@ public sealed interface Step {
         REPLACE,
         WITHDRAW,
         AGAIN,
+        /** A direct instruction. A row with no amount is a withdrawal. */
+        PUT,
+        PUT_BOOK,
         /** What a desk does unasked. */
         RESEND,
         LIST;
 
         public boolean places() {
             return this == PLACE || this == ADD;
+        }
+
+        public boolean puts() {
+            return this == PUT || this == PUT_BOOK;
+        }
+
+        public boolean setsBook() {
+            return this == SET || this == PUT_BOOK;
         }
 
         public boolean changes() {

@@ -12,8 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** A command that was played, as the step with this number. */
-record Given(int step, Step.Command command, Played played) {
+/**
+ * A command that was played, as the step with this number.
+ *
+ * @param mayHaveHeardLate whether the validators' time has been held up on its way to this machine, now or in an earlier step
+ */
+record Given(int step, Step.Command command, Played played, boolean mayHaveHeardLate) {
     Answer answer() {
         return played.answer();
     }
@@ -68,6 +72,19 @@ record Given(int step, Step.Command command, Played played) {
         long delayNs = fault().overlapsNext() ? waitedNs : fault().delay().toNanos();
         long marginNs = Duration.ofSeconds(1).toNanos() + waitedNs / 9;
         return delayNs > 0 && instruction.date().latestNs() >= played.startedNs() - delayNs - marginNs;
+    }
+
+    /** Whether, as a direct instruction, it may be dated before that one. It is saved only if at most "2 s early, beyond the time that it took". */
+    boolean mayPrecede(Instruction instruction) {
+        long marginNs = answer().verdict() == Answer.Verdict.CONFIRMED
+                ? Duration.ofSeconds(2).toNanos() + played.endedNs() - played.startedNs()
+                : Duration.ofSeconds(15).toNanos() + played.endedNs() - played.startedNs();
+        return mayHaveHeardLate && instruction.date().latestNs() >= played.startedNs() - marginNs;
+    }
+
+    /** Whether it may go by a time and by terms that its program heard before. */
+    boolean mayAskNothing() {
+        return verb().puts() && command.via().staysUp();
     }
 
     /** The instruction that its rows make as a book. */

@@ -38,6 +38,7 @@ final class Hearing {
             case Stop stop -> hearing.ofStop(stop);
             case Send _ when hearing.given.verb() == Step.Verb.LIST -> hearing.ofList();
             case Send send when hearing.given.verb() == Step.Verb.RESEND -> hearing.ofResend(send);
+            case Send send when hearing.given.verb().puts() -> hearing.ofPut(send);
             case Send send -> hearing.ofInstruction(start, send);
         }
         return hearing.breaches.stream().findFirst();
@@ -66,6 +67,33 @@ final class Hearing {
                 Rule.HEARS_THE_TRUTH,
                 "it must exit with " + stop.exit());
         require(refusal || !given.played().sent(), Rule.NOTHING_SENT_IS_TRUE, "it sent entries");
+    }
+
+    /** "Saved means that it has a receipt." "An instruction that is not saved is refused or unconfirmed." */
+    private void ofPut(Send send) {
+        switch (answer.verdict()) {
+            case CONFIRMED ->
+                require(
+                        send.sealed().stream().allMatch(end.world()::hasArrived),
+                        Rule.HEARS_THE_TRUTH,
+                        "it is saved, and has not arrived");
+            case FAILED -> {
+                require(
+                        send.sealed().stream().anyMatch(it -> !end.terms().takes(it)),
+                        Rule.CLEAR_INSTRUCTION_SUCCEEDS,
+                        "nothing was refused");
+                require(
+                        send.sealed().stream().noneMatch(this::isLive),
+                        Rule.HEARS_THE_TRUTH,
+                        "it is unconfirmed, and does not say so");
+            }
+            case UNCONFIRMED ->
+                require(
+                        !given.fault().isFair() || given.mayHaveHeardLate(),
+                        Rule.CLEAR_INSTRUCTION_SUCCEEDS,
+                        "a quorum answered");
+            default -> require(false, Rule.CLEAR_INSTRUCTION_SUCCEEDS, "nothing stops it");
+        }
     }
 
     private void ofInstruction(Reading start, Send send) {

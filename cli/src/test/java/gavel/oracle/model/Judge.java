@@ -143,7 +143,7 @@ public final class Judge {
         Fault fault = given.fault();
         boolean mayEndFirst =
                 fault.sleeps() || given.played().endedNs() <= history.get(first).startedNs();
-        boolean mayReadFirst = fault.sleeps() || fault == Fault.STALLED_ENTRIES;
+        boolean mayReadFirst = fault.sleeps() || fault == Fault.STALLED_ENTRIES || given.mayAskNothing();
         Stream<Branch> before =
                 whole(first, branch, terms).filter(_ -> mayEndFirst).flatMap(next -> whole(first + 1, next, terms));
         Stream<Branch> around = begin(given, branch, terms)
@@ -178,7 +178,8 @@ public final class Judge {
                     case Send send ->
                         world.storing(send.sealed(), given.folders()).change(send.all(), it -> it.withSenders(1));
                     case Stop stop
-                    when stop == Stop.NO_QUORUM && given.fault().tellsTheTime() -> stopping(given, world, at);
+                    when stop == Stop.NO_QUORUM && (given.fault().tellsTheTime() || given.mayAskNothing()) ->
+                        stopping(given, world, at);
                     case Stop _ -> world;
                 };
                 return new Underway(reading, course, branch.in(next));
@@ -188,9 +189,7 @@ public final class Judge {
 
     /** A book that is not set may have sent its rows. */
     private static World stopping(Given given, World world, Terms at) {
-        return given.verb() == Step.Verb.SET
-                ? world.storing(List.of(given.book(at).stopped()), Set.of())
-                : world;
+        return given.verb().setsBook() ? world.storing(List.of(given.book(at).stopped()), Set.of()) : world;
     }
 
     /** A program that stays up may go on sending. Otherwise "no other command sends it". */
@@ -231,6 +230,12 @@ public final class Judge {
 
     private Given given(int step) {
         Played played = history.get(step - 1);
-        return new Given(step, (Step.Command) played.step(), played);
+        Step.Command command = (Step.Command) played.step();
+        boolean mayHaveHeardLate = history.subList(command.via().staysUp() ? 0 : step - 1, step).stream()
+                .anyMatch(it -> it.step() instanceof Step.Command earlier
+                        && earlier.machine() == command.machine()
+                        && (earlier.fault().delay().isPositive()
+                                || earlier.fault().overlapsNext()));
+        return new Given(step, command, played, mayHaveHeardLate);
     }
 }

@@ -18,6 +18,9 @@ record Manual(Reading reading) {
         if (!given().verb().instructs()) {
             return Stream.of(given().verb() == Step.Verb.RESEND ? resend() : Send.NOTHING);
         }
+        if (given().verb().puts()) {
+            return put().distinct();
+        }
         // "Gavel seals, stores and sends nothing until a quorum has told it the time and shown what the command needs
         // to read."
         boolean canBegin = given().isSealer() || (fault.tellsTheTime() && (given().isDirect() || fault.showsBids()));
@@ -35,6 +38,26 @@ record Manual(Reading reading) {
                         canBegin && !isTurnedAway() ? Stream.<Course>empty() : slipsOfItsOwn())
                 .flatMap(courses -> courses)
                 .distinct();
+    }
+
+    /** "In an outage its instruction can be stored and unconfirmed, and it may learn of the exchange's orders only by a refusal." */
+    private Stream<Course> put() {
+        Fault fault = given().fault();
+        boolean canBegin = fault.tellsTheTime() || given().mayAskNothing();
+        boolean mayGiveUp = !fault.tellsTheTime()
+                || (given().verb().setsBook() && !fault.isFair())
+                || (fault == Fault.LOST_RECEIPT && reading.isAnyProgramSending());
+        Terms addressed = isBehind() ? terms().earlier() : terms();
+        boolean goesAhead = canBegin && !hasMistake() && (!isTurnedAway() || given().mayAskNothing());
+        return Stream.of(
+                        onlyIf(hasMistake(), Stop.MISFIT),
+                        onlyIf(mayGiveUp, Stop.NO_QUORUM),
+                        onlyIf(!terms().isOpen() || isBehind(), Stop.REFUSED),
+                        goesAhead
+                                ? new Putting(new Reading(given(), reading.world(), addressed)).courses()
+                                : Stream.<Course>empty(),
+                        goesAhead && !isBehind() ? Stream.<Course>empty() : slipsOfItsOwn())
+                .flatMap(courses -> courses);
     }
 
     private Given given() {

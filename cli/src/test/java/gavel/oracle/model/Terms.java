@@ -34,6 +34,11 @@ record Terms(int listing, Stage stage, int highestPrice, int bars, int suspended
         };
     }
 
+    /** The listing before, as a program takes it that has not heard of its end. */
+    Terms earlier() {
+        return new Terms(listing - 1, Stage.OPEN, Integer.MAX_VALUE, bars, suspendedIn, northWithdrawnIn);
+    }
+
     /** Whether the account may bid in the latest listing. */
     boolean isOpen() {
         return stage == Stage.OPEN && suspendedIn != listing;

@@ -84,7 +84,7 @@ final class PaperCluster {
                 new Command.CloseShard(new CutProof(latest().auction().id(), 0, new Cut(List.of()), unchecked))));
         PaperLane.Tallied tallied = latest().tally();
         Result result = tallied.result();
-        Certificate certificate = SIGNERS.certify(result.summary().statement());
+        Certificate certificate = SIGNERS.certify(result.summary().statement(), nowNs.getAsLong());
         for (LotResult lot : result.lots()) {
             results.add(new ProvedLot(
                     result.summary(), certificate, lot, result.tree().path(results.size())));

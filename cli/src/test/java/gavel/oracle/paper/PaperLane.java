@@ -155,7 +155,7 @@ final class PaperLane {
                 CheckedBatch.check(List.of(new StampedBatch(header, stampNs, entry)))
                         .getFirst());
         ReceiptHeader receipt = ReceiptHeader.acknowledging(header, Digest.ZERO, stampNs);
-        receipts.put(slot, new CertifiedHeader(receipt, signers.certify(receipt.digest())));
+        receipts.put(slot, new CertifiedHeader(receipt, signers.certify(receipt.digest(), stampNs)));
         contents.add(signers.open(auction.id(), entry));
     }
 

@@ -58,9 +58,9 @@ final class Signers {
                 : Content.NONE;
     }
 
-    Certificate certify(Digest statement) {
+    Certificate certify(Digest statement, long timeNs) {
         return Certificate.of(IntStream.rangeClosed(1, QUORUM)
-                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, 1, Boots.none(SIZE), keys.get(v - 1)))
+                .mapToObj(v -> Vote.cast(cluster, 0, statement, v, timeNs, Boots.none(SIZE), keys.get(v - 1)))
                 .toList());
     }
 }

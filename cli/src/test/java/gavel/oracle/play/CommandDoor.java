@@ -48,6 +48,14 @@ record CommandDoor(Path clusterFile, Path folder) implements Door {
             case PLACE, ADD -> typed ? typed("place", call) : List.of("send", file(call));
             case REPLACE, WITHDRAW -> typed ? typed(verb, call) : List.of(verb, "--file", file(call));
             case SET -> List.of(verb, file(call));
+            case PUT ->
+                Stream.concat(
+                                (typed ? typed(verb, call) : List.<Object>of(verb, "--file", file(call))).stream(),
+                                Stream.of("--withdraw")
+                                        .filter(_ ->
+                                                !command.rows().getFirst().ask().isPresent()))
+                        .toList();
+            case PUT_BOOK -> List.of("put", "--book", "--file", file(call));
             case AGAIN, LIST, RESEND -> List.of(verb);
         };
     }

@@ -40,6 +40,13 @@ public record DeskDoor(Served desk) implements Door {
             return desk.get(auction + "/bids");
         }
         Map<String, Object> form = new HashMap<>();
+        if (command.verb().puts()) {
+            form.put(
+                    command.rows().stream().allMatch(row -> row.ask().isPresent()) ? "bids" : "withdrawals",
+                    call.cells());
+            form.put("book", command.verb().setsBook());
+            return desk.post(auction + "/put", Json.mapper().writeValueAsString(form));
+        }
         form.put(
                 "kind",
                 command.verb().places() ? Step.Verb.PLACE : command.verb() == Step.Verb.SET ? "book" : command.verb());

@@ -1,6 +1,7 @@
 package gavel.oracle.play;
 
 import gavel.client.ClusterException;
+import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.trader.AccountFolder;
 import gavel.client.trader.BidName;
@@ -9,8 +10,10 @@ import gavel.client.trader.Consent;
 import gavel.client.trader.NothingSent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Put;
 import gavel.client.trader.Repricing;
 import gavel.client.trader.Request;
+import gavel.client.trader.Saved;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Statement;
 import gavel.client.trader.Trader;
@@ -52,6 +55,10 @@ final class JavaDoor implements Door {
                 Statement statement = bids.statement(Progress.NONE);
                 return answer(statement, statement.conclusion());
             }
+            if (command.verb().puts()) {
+                Saved saved = Futures.join(bids.put(request(command, call.slots()), Consent.NONE));
+                return answer(saved, saved.conclusion());
+            }
             Outcome outcome = bids.send(request(command, call.slots()), consent(command), Progress.NONE);
             return answer(outcome, outcome.conclusion());
         } catch (NothingSent e) {
@@ -88,7 +95,11 @@ final class JavaDoor implements Door {
         Stream<Row> rows = command.rows().stream();
         return switch (command.verb()) {
             case PLACE, ADD -> new Request.Place(rows.map(JavaDoor::wish).toList());
-            case SET -> new Request.Book(rows.map(JavaDoor::wish).toList());
+            case PUT ->
+                new Request.Puts(rows.map(row ->
+                                row.ask().isPresent() ? Put.bid(wish(row)) : Put.withdrawal(row.lot(), line(row)))
+                        .toList());
+            case SET, PUT_BOOK -> new Request.Book(rows.map(JavaDoor::wish).toList());
             case REPLACE ->
                 new Request.Replace(
                         rows.map(row -> repricing(name.apply(row), wish(row))).toList());

@@ -16,7 +16,7 @@ final class Outcomes {
         Answer.Verdict verdict = Answer.Verdict.FAILED;
         if (caveats.hasNonNull("doubt") || verdicts.contains("unconfirmed")) {
             verdict = Answer.Verdict.UNCONFIRMED;
-        } else if (caveats.path("alerts").isEmpty() && verdicts.stream().allMatch("done"::equals)) {
+        } else if (json.findPath("alerts").isEmpty() && verdicts.stream().allMatch(it -> it.matches("done|saved"))) {
             verdict = Answer.Verdict.CONFIRMED;
         }
         Stream<JsonNode> bids = Stream.concat(

@@ -94,26 +94,30 @@ public final class Bids {
      * It fails as {@link #send} throws, and then nothing was stored or sent.
      */
     public CompletableFuture<Saved> put(List<Put> rows, Consent consent) {
-        return auction.direct.give(new Request.Puts(List.copyOf(rows)), consent, Futures.PATIENCE);
+        return put(new Request.Puts(List.copyOf(rows)), consent);
     }
 
     /** The same for a whole book, as {@link #set} takes it. Its rows take one round trip, and its commit another. */
     public CompletableFuture<Saved> putBook(List<Wish> book, Consent consent) {
-        return auction.direct.give(new Request.Book(List.copyOf(book)), consent, Futures.PATIENCE);
+        return put(new Request.Book(List.copyOf(book)), consent);
     }
 
-    /** Either of them for another program. It makes one try, so that the caller decides how long to wait. */
+    /** Either of them. */
+    public CompletableFuture<Saved> put(Request request, Consent consent) {
+        return auction.direct.give(request, consent, Futures.PATIENCE);
+    }
+
+    /** The same for another program's request. It makes one try, so that the caller decides how long to wait. */
     public CompletableFuture<Saved> put(Request request, Consent consent, Caller caller) {
-        if (!(request instanceof Request.Puts || request instanceof Request.Book)
-                || consent.shown().isPresent()) {
-            throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
-        }
         return auction.direct.give(request, consent, caller, Duration.ZERO);
     }
 
     /** What the trader has to put right, as far as the folder knows: a cancellation, a bar or overspending. It asks nothing. */
     public List<String> alerts() {
-        return auction.look(auction::alerts);
+        return Stream.concat(
+                        auction.survey.last().refusal().map(ClusterException::getMessage).stream(),
+                        auction.look(auction::alerts).stream())
+                .toList();
     }
 
     public Outcome place(List<Wish> wishes, Consent consent, Progress progress) {

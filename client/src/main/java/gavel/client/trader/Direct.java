@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,10 @@ final class Direct {
     }
 
     CompletableFuture<Saved> give(Request request, Consent consent, Caller caller, Duration patience) {
+        if (!(request instanceof Request.Puts || request instanceof Request.Book)
+                || consent.shown().isPresent()) {
+            throw new IllegalArgumentException("only rows to put and whole books, with no preview, go without a read");
+        }
         Given given = new Given(new Command(auction, request, consent), caller, patience, new CompletableFuture<>());
         waiting.add(given);
         var _ = rounds.next();
@@ -78,7 +83,12 @@ final class Direct {
         if (auction.trader.keys.reloadIfChanged() || time(Moment.now()).isEmpty() || !auction.isAdmitted()) {
             CompletableFuture<Survey.Reading> reading = auction.survey.start(Depth.TIME);
             var _ = Command.orNotSent(auction::terms);
-            Command.require(auction, Survey.await(reading));
+            // A question for the time alone gives up on a slow line sooner than one for entries does.
+            Command.require(
+                    auction,
+                    Optional.of(Survey.await(reading))
+                            .filter(Survey.Reading::isFinal)
+                            .orElseGet(() -> Survey.await(auction.survey.start(Depth.PAGE))));
             if (time(Moment.now()).isEmpty()) {
                 throw new NotSent(new ClusterException(false, "the validators took too long to give their time"));
             }

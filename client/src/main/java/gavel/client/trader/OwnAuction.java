@@ -209,7 +209,6 @@ final class OwnAuction {
                         Optional.of(view.auction())
                                 .filter(info -> info.stage() == Stage.CANCELLED)
                                 .map(Command::cancelled),
-                        last.refusal().map(ClusterException::getMessage),
                         funds(last, Optional.empty())
                                 .excess()
                                 .filter(_ -> !view.auction().hasEnded())

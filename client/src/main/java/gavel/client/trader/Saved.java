@@ -12,7 +12,7 @@ import java.util.Optional;
  *
  * @param rows one for each entry, in the instruction's order. A book has one, for its commit
  * @param overridesBeforeNs a saved row overrides all that was given for its line before this time of the validators'
- * @param alerts what the trader has to put right, as far as the folder knows. See {@link Bids#alerts}
+ * @param alerts what the trader has to put right, as far as the folder knows: a cancellation, or overspending
  */
 public record Saved(List<Row> rows, long overridesBeforeNs, List<String> alerts) {
     public enum Verdict {
