@@ -1,3 +1,5 @@
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.table.EntryTable;
 import gavel.core.host.CloseTimes;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
@@ -233,6 +235,7 @@ public class CloseSpeed {
         final Self self;
         final Opening opening;
         final Tallying tallying;
+        final EntryTable table = new EntryTable(1, PagedRows.Overflow.NONE);
         long nowNs;
         long cpuNs;
         int running;
@@ -253,6 +256,11 @@ public class CloseSpeed {
                 return nowNs < CLOSE_NS;
             });
             add(events, CLOSE_NS, () -> reach(CloseTimes.Step.SEAL));
+        }
+
+        @Override
+        public EntryTable table() {
+            return table;
         }
 
         void advance() {

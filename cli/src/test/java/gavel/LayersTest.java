@@ -25,7 +25,8 @@ class LayersTest {
     private static final Map<String, String> LAYERS = Map.of(
             "wire", ".",
             "crypto", "field < group < sign < tdh2 < dkg",
-            "protocol", ". market < quorum < api.Reason < bid lane < close < opening < tally ledger log < api < file",
+            "protocol",
+                    ". market < quorum < api.Reason < bid lane < table < close < opening < tally ledger log < api < file",
             "core",
                     "message < host < fetch < lane < repair < receipt < book < room < intake < bidding < close < tally < opening"
                             + " < log < recovery < refill < .",

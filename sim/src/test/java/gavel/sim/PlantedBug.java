@@ -83,7 +83,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "return number >= 0 ? AuctionKeys"),
             bug("a commit weighed for a key with no number", NOTHING_THROWS)
                     .on("small allowances")
-                    .in("core.book.Book", "keys.add(commit.key(0))", "keys.find(commit.key(0))"),
+                    .in("core.book.Book", "table.addKey(commit.key(0))", "table.findKey(commit.key(0))"),
             bug("a vote before fsync", LOST_OR_FORKED)
                     .on(Scene.POWER_CUT)
                     .in(
@@ -481,13 +481,14 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("protocol.tally.LineStandings", "LineRules.tieEntry(lines, bid, amountCents)", "bid"),
             bug("a sweep that leaves a bid standing", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.bid.LotHistory", "sweeps(lastSweep.date, said.date)", "false"),
+                    .in("protocol.tally.Lines", "filter(counting::ends)", "filter(_ -> false)"),
             bug("a mark that ends no bid on another line", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_MARKS)
                     .in("protocol.bid.LotHistory", "endEarlierBids(at, said);", ""),
             bug("a mark that ends a bid though it is only a label", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.bid.LotHistory", "rules == Edition.V5", "rules.has(Edition.V5)"),
+                    .in("protocol.bid.LotHistory", "rules == Edition.V5", "rules.has(Edition.V5)")
+                    .in("protocol.tally.Register", "rules.has(Edition.V6) ? null :", ""),
             bug("a vote for a liar's undated or conditional entry", RETIRED_FORMS_STAY_OUT)
                     .on(Scene.RETIRED_FORMS)
                     .in("core.lane.TickInbox", "entries.isAdmissible(rules)", "entries.isAdmissible(Edition.V5)"),
@@ -503,12 +504,12 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
             bug("a badly signed commit that counts", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.REOPENED)
                     .in(
-                            "protocol.tally.Register",
-                            "boolean verified = checked",
-                            "boolean verified = entries.isCommit(index) || checked"),
+                            "protocol.tally.Copies",
+                            "isFirst = table.isWellSigned(row)",
+                            "isFirst = (table.isCommit(row) || table.isWellSigned(row))"),
             bug("an incomplete set that still overrides", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
-                    .in("protocol.tally.LineStandings", "putInOrder(incomplete,", "putInOrder(new BitSet(),"),
+                    .in("protocol.tally.Register", "putInOrder(incomplete,", "putInOrder(new BitSet(),"),
             bug("an early commit that gives its rank to late members", RESULTS_MATCH_THE_MODEL)
                     .on(Scene.ROUGH_BOOKS)
                     .in("protocol.tally.Sets", "reduce(commit, this::later)", "reduce(commit, (first, _) -> first)"),

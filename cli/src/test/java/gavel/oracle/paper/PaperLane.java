@@ -102,7 +102,8 @@ final class PaperLane {
     }
 
     Tallied tally() {
-        Register register = new Register(auction.listing().lots().size(), 1).add(List.copyOf(batches.values()));
+        Register register =
+                new Register(auction.listing().lots().size(), auction.rules(), 1).add(List.copyOf(batches.values()));
         long[] reserves = new long[auction.listing().lots().size()];
         Opened opened = new Opened(
                 Map.of(LANE, contents.stream().mapToLong(Content::cents).toArray()),

@@ -80,7 +80,8 @@ final class ShardAudit {
                 || each(checked, lane -> open(shares, lane)).size() < cut.size()) {
             return Optional.empty();
         }
-        Register register = new Register(day.result().lots().size(), new SecureRandom().nextLong())
+        Register register = new Register(
+                        day.result().lots().size(), day.auction().rules(), new SecureRandom().nextLong())
                 .add(checked.stream().flatMap(List::stream).toList());
         OpenedCut bids = OpenedCut.of(
                 Standings.of(register, day.auction(), shard),

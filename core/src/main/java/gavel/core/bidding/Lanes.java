@@ -24,6 +24,7 @@ import gavel.core.lane.SharedHeap;
 import gavel.core.lane.TickInbox;
 import gavel.core.lane.Voter;
 import gavel.core.lane.Vouchers;
+import gavel.core.legacy.EarlierBook;
 import gavel.core.legacy.OldDeposits;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.LaneMessage;
@@ -41,6 +42,7 @@ import gavel.core.repair.StalledBatches;
 import gavel.core.repair.Tips;
 import gavel.core.room.Allotment;
 import gavel.core.room.Room;
+import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
@@ -54,6 +56,7 @@ import gavel.protocol.lane.Promise;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Bidders;
 import gavel.protocol.market.Collateral;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.List;
@@ -136,13 +139,12 @@ public final class Lanes {
             lock.takeForTheCore();
             return true;
         });
-        SlotIndex index = new SlotIndex(salt, space);
-        Book lines = new Book(
-                index,
-                listing.market().collateral() == Collateral.DEPOSIT,
-                auction.get().rules(),
-                salt,
-                space);
+        EntryTable table = new EntryTable(salt, space);
+        SlotIndex index = new SlotIndex(table);
+        boolean holdsDeposits = listing.market().collateral() == Collateral.DEPOSIT;
+        Book lines = auction.get().rules().has(Edition.V6)
+                ? new Book(table, holdsDeposits, space)
+                : new EarlierBook(table, holdsDeposits, auction.get().rules(), space);
         DepositCounter counter = auction.get().hasLines() ? lines : new OldDeposits(salt);
         this.slots = lock.guard(index);
         this.book = lock.guard(lines);
@@ -150,9 +152,9 @@ public final class Lanes {
         this.allotment = new Allotment(
                 self, bidders, book, committedCents, room, () -> Proposer.roomLeft(self, replica), walker::wake);
 
-        Bookkeeper bookkeeper = new Bookkeeper(self, lock, index, counter, allotment, walker);
+        Bookkeeper bookkeeper = new Bookkeeper(self, lock, table, index, counter, allotment, walker);
         this.vouchers = new Vouchers(self, replica);
-        this.checker = new Checker(self, replica, vouchers, () -> ended, bookkeeper::file, onFirm);
+        this.checker = new Checker(self, replica, table, vouchers, () -> ended, bookkeeper::file, onFirm);
         this.lateIndex = new LateIndex(self, replica, open);
         this.stalled = new StalledBatches(self, replica, bookkeeper::hold, bookkeeper::count);
         this.ticks = new Ticks(

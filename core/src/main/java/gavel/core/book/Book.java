@@ -1,39 +1,36 @@
 package gavel.core.book;
 
-import static gavel.core.book.LineTops.NONE;
-import static gavel.core.book.LineTops.WITHDRAWN;
+import static gavel.protocol.table.EntryTable.NONE;
 
 import gavel.core.book.KeyTotals.Sum;
-import gavel.core.book.LineTops.Top;
+import gavel.core.book.LineTops.Part;
 import gavel.core.book.PendingWalks.Walk;
 import gavel.core.book.Scales.Gain;
 import gavel.core.lane.ShardLimits;
-import gavel.core.receipt.SlotIndex;
 import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.Edition;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
-import gavel.protocol.bid.LotHistory;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
 import gavel.protocol.bid.Scope;
-import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * One process's running view of an auction's lines. A line holds the deposit of its <i>top</i>, the entry with the greatest
  * {@link Precedence}. An entry that the cut may leave out is a <i>doubt</i>, and its line holds enough for either outcome.
- * {@link Conditions} judges the conditional changes. A bid holds nothing once a later entry with its
- * {@link Marks mark} is sure to count.
+ * Rows, keys, lines and sets go by their numbers in the {@link EntryTable}.
  *
  * <p>A set takes neither funds nor allowance until it is committed, so one that was stopped is in nobody's way. Its members and its commit are judged
  * by what the key would hold with the set in place of its present bids.
@@ -43,7 +40,7 @@ import java.util.stream.IntStream;
  * <p>It goes by keys and knows nothing of accounts. An account has one key that counts in an auction, so a revocation only
  * changes which key is asked about, and it does not matter whether an entry or the order arrives here first.
  */
-public final class Book implements DepositCounter {
+public class Book implements DepositCounter {
     public enum Kind {
         /** Any bid that is no change. */
         BID,
@@ -71,67 +68,58 @@ public final class Book implements DepositCounter {
      */
     public record Effect(Kind kind, boolean isCopy, long addedCents, int leastAllowance, boolean needsWeighing) {}
 
-    /** A line's doubts that override its top: the greatest of them, their largest deposit as a top has it, and any mark that all have. */
-    private record Doubt(Precedence greatest, long cents, int mark) {
-        Doubt and(Doubt other) {
-            return new Doubt(
-                    greatest.overrides(other.greatest) ? greatest : other.greatest,
-                    Math.max(cents, other.cents),
-                    mark == other.mark ? mark : NONE);
-        }
-    }
-
-    private final SlotIndex slots;
+    private final EntryTable table;
     private final boolean holdsDeposits;
-    private final boolean hasMarks;
     private final KeyTotals keys;
     private final LineTops lines;
     private final StagedSets sets;
-    private final Marks marks;
     private final PendingWalks walks = new PendingWalks();
     private final Floors floors;
-    private final Conditions conditions;
     private final Scales scales = new Scales(walks);
-    /** The sets that sweep once they are whole. */
-    private final BitSet sweepingSets = new BitSet();
 
-    private final Map<Integer, Doubt> doubts = new HashMap<>();
-
-    /** By slot number, as are the next two. */
+    /** By row, as are the next two. */
     private final BitSet seen = new BitSet();
 
     private final BitSet tookBackABid = new BitSet();
-    private final BitSet doubtedOnNoLine = new BitSet();
+    private final BitSet doubtedCommits = new BitSet();
+
+    /** By key and then by date, what each commit that the cut may leave out holds. That is what it would add. */
+    private final Map<Integer, NavigableMap<Precedence, Long>> heldForCommits = new HashMap<>();
 
     private final BitSet withdrawnLots = new BitSet();
 
-    /**
-     * @param holdsDeposits false under a credit limit, where the tally ignores them
-     * @param salt secret from bidders
-     */
-    public Book(SlotIndex slots, boolean holdsDeposits, Edition rules, long salt, PagedRows.Overflow overflow) {
-        this.slots = slots;
+    @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
+    private long prefetched;
+
+    /** @param holdsDeposits false under a credit limit, where the tally ignores them */
+    public Book(EntryTable table, boolean holdsDeposits, PagedRows.Overflow overflow) {
+        this.table = table;
         this.holdsDeposits = holdsDeposits;
-        this.keys = new KeyTotals(salt, overflow);
-        this.lines = new LineTops(salt, overflow);
-        this.sets = new StagedSets(salt, overflow);
-        this.hasMarks = LotHistory.hasMarks(rules);
-        this.marks = new Marks(lines, salt, overflow);
-        this.floors = new Floors(lines, walks, this::cover);
-        this.conditions = new Conditions(lines, floors, marks, hasMarks, salt, overflow);
+        this.keys = new KeyTotals(overflow);
+        this.lines = new LineTops(table.salt(), overflow);
+        this.sets = new StagedSets(overflow);
+        this.floors = new Floors(table, lines, walks, this::review, overflow);
     }
 
     @Override
     public long heldCents(VerifyingKey key) {
-        return keys.get(keys.find(key), Sum.HELD_CENTS);
+        return keys.get(table.findKey(key), Sum.HELD_CENTS);
     }
 
     @Override
     public OptionalInt changeCount(VerifyingKey key) {
-        int number = keys.find(key);
-        return keys.get(number, Sum.DOUBTS) > 0 || walks.has(number)
+        int number = table.findKey(key);
+        return hasDoubts(number) || walks.has(number)
                 ? OptionalInt.empty()
                 : OptionalInt.of((int) keys.get(number, Sum.CHANGES));
+    }
+
+    protected boolean hasDoubts(int key) {
+        return keys.get(key, Sum.DOUBTS) > 0;
+    }
+
+    protected final boolean isWhole(int set) {
+        return sets.isWhole(set);
     }
 
     PendingWalks walks() {
@@ -140,37 +128,38 @@ public final class Book implements DepositCounter {
 
     /** Runs {@code then} once the entries so far have freed all that they will: those of this key, or else of every one. */
     void afterWalks(Optional<VerifyingKey> key, Runnable then) {
-        walks.after(key.map(keys::find).map(List::of).orElseGet(walks::keys), then);
+        walks.after(key.map(table::findKey).map(List::of).orElseGet(walks::keys), then);
     }
 
     public int bidCount(VerifyingKey key) {
-        return (int) keys.get(keys.find(key), Sum.BIDS);
-    }
-
-    boolean has(Digest slot) {
-        int number = slots.find(slot);
-        return number != SlotTable.ABSENT && seen.get(number);
+        return (int) keys.get(table.findKey(key), Sum.BIDS);
     }
 
     /** It changes nothing, so the entry need not have been checked. */
     public Effect effect(Digest slot, Entries entries, int index) {
         Precedence precedence = entries.precedence(index, slot);
-        if (has(slot)) {
-            Kind kind = entries.isCommit(index) ? Kind.COMMIT : kind(precedence, tookBackABid.get(slots.find(slot)));
+        int row = table.find(slot);
+        if (row != NONE && seen.get(row)) {
+            Kind kind = entries.isCommit(index) ? Kind.COMMIT : kind(precedence, tookBackABid.get(row));
             return new Effect(kind, true, 0, 0, false);
         }
-        int key = keys.find(entries.key(index));
+        int key = table.findKey(entries.key(index));
         if (entries.isCommit(index)) {
             return effectOfCommit(key, slot, entries, index);
         }
-        int line = lines.find(key, entries.lot(index), entries.line(index, slot));
-        Kind kind = kind(precedence, takesBackABid(line, precedence, entries, index));
-        int set = entries.isMember(index) ? sets.find(key, precedence.revision(), precedence.tag()) : NONE;
+        int line = table.findLine(key, slot, entries, index);
+        boolean isMember = entries.isMember(index);
+        boolean rises = rises(key, entries.lot(index), line, precedence);
+        long depositCents = depositCents(entries, index);
+        Kind kind = kind(precedence, rises && takesBackABid(line, precedence.withdrawal(), isMember, depositCents));
+        int set = isMember ? table.findSet(key, precedence.revision(), precedence.tag()) : NONE;
         // Until its commit is judged, a set may be a book that ends all the key's other bids.
-        boolean mayEndAll = entries.isMember(index) && !sets.isCommitted(set);
-        long addedCents = entries.isMember(index)
-                ? sets.cents(set) + liveCents(entries, index) - (mayEndAll ? keys.get(key, Sum.HELD_CENTS) : 0)
-                : rises(line, precedence) ? depositCents(entries, index) - heldCents(line) : 0;
+        boolean mayEndAll = isMember && !sets.isCommitted(set);
+        long addedCents = isMember
+                ? sets.cents(set)
+                        + (withdrawnLots.get(entries.lot(index)) ? 0 : depositCents)
+                        - (mayEndAll ? keys.get(key, Sum.HELD_CENTS) : 0)
+                : rises ? depositCents - lines.heldCents(line) : 0;
         int bids = bidsWith(key, set) + 1;
         int newBids = kind == Kind.CHANGE ? 0 : mayEndAll ? sets.uncountedBids(set) + 1 : bids;
         return new Effect(
@@ -182,7 +171,7 @@ public final class Book implements DepositCounter {
     }
 
     private Effect effectOfCommit(int key, Digest slot, Entries entries, int index) {
-        int set = sets.find(key, entries.revision(index), entries.tag(index));
+        int set = table.findSet(key, entries.revision(index), entries.tag(index));
         Optional<Scales.Weight> weight = scales.of(key, new Scales.Commit(slot, sets.arrived(set)));
         boolean endsAll =
                 entries.scope(index).equals(Scope.SWEEP) && entries.revision(index) > keys.get(key, Sum.LATEST);
@@ -216,31 +205,27 @@ public final class Book implements DepositCounter {
 
     /** Begins to find the exact effect of a sound commit. */
     public void weigh(Digest slot, Entries commit) {
-        int key = keys.add(commit.key(0));
-        int set = sets.find(key, commit.revision(0), commit.tag(0));
+        int key = table.addKey(commit.key(0));
+        int set = table.findSet(key, commit.revision(0), commit.tag(0));
         long sweepsBelow = commit.scope(0).equals(Scope.SWEEP) ? commit.revision(0) : 0;
-        IntPredicate isSwept = line ->
-                !showsAPlainBid(line) && lines.top(line).map(Top::revision).orElse(0L) < sweepsBelow;
+        IntPredicate isSwept = line -> {
+            int top = lines.get(line, Part.TOP);
+            int shown = top == NONE ? lines.get(line, Part.DOUBT) : top;
+            return (shown == NONE || !table.isPlain(shown)) && (top == NONE ? 0 : table.revision(top)) < sweepsBelow;
+        };
         Scales.Part swept = new Scales.Part(
                 () -> sweepsBelow == 0 ? IntStream.empty() : lines.ofKey(key),
                 line -> isSwept.test(line) ? ending(line) : Gain.NOTHING);
-        Scales.Part members = new Scales.Part(() -> sets.waiting(set), number -> {
-            StagedSets.Member member = sets.member(number);
-            return rises(member.line(), precedence(asTop(member)))
-                    ? placing(member).plus(isSwept.test(member.line()) ? Gain.NOTHING : ending(member.line()))
-                    : Gain.NOTHING;
+        Scales.Part members = new Scales.Part(() -> sets.waiting(set), member -> {
+            int line = table.line(member);
+            Gain placing = table.isWithdrawal(member) ? Gain.NOTHING : new Gain(liveCents(member), 1);
+            return rises(member) ? placing.plus(isSwept.test(line) ? Gain.NOTHING : ending(line)) : Gain.NOTHING;
         });
         scales.weigh(key, new Scales.Commit(slot, sets.arrived(set)), version(key), List.of(swept, members));
     }
 
     private Gain ending(int line) {
-        return new Gain(-heldCents(line), topIsABid(line) ? -1 : 0);
-    }
-
-    private Gain placing(StagedSets.Member member) {
-        return member.deposit() == WITHDRAWN || marks.ends(member.mark(), sets.revision(member.set()))
-                ? Gain.NOTHING
-                : new Gain(withdrawnLots.get(lines.lot(member.line())) ? 0 : member.deposit(), 1);
+        return new Gain(-lines.heldCents(line), topIsABid(line) ? -1 : 0);
     }
 
     private static Kind kind(Precedence precedence, boolean takesBackABid) {
@@ -250,400 +235,268 @@ public final class Book implements DepositCounter {
         return takesBackABid ? Kind.CHANGE : Kind.BID;
     }
 
-    private boolean takesBackABid(int line, Precedence precedence, Entries entries, int index) {
-        if (isByMark(entries, index)) {
-            int mark = marks.find(keys.find(entries.key(index)), entries.lot(index), entries.mark(index));
-            return mark != NONE
-                    && (mayHaveABid(line, mark, precedence.revision())
-                            || mayHaveABid(marks.line(mark), mark, precedence.revision()));
-        }
-        if (!mayShowABid(line) || !rises(line, precedence)) {
+    /** Of an entry that would be its line's top. */
+    private boolean takesBackABid(int line, boolean isWithdrawal, boolean isMember, long depositCents) {
+        if (!topIsABid(line) && lines.get(line, Part.DEAREST_DOUBT) == NONE && !lines.aBidWaits(line)) {
             return false;
         }
-        long depositCents = depositCents(entries, index);
-        if (!precedence.withdrawal() && !entries.isMember(index) && mayWaitInVain(line)) {
-            return (topIsABid(line) || doubt(line).isPresent() || conditions.mayStand(line))
-                    && depositCents <= heldCents(line);
+        int staged = lines.get(line, Part.STAGED);
+        if (!isWithdrawal && !isMember && staged != NONE && sets.uncountedBids(table.set(staged)) > 0) {
+            // That member's set has taken no allowance yet, and may never come to count.
+            return (topIsABid(line) || lines.get(line, Part.DOUBT) != NONE) && depositCents <= lines.heldCents(line);
         }
-        return precedence.withdrawal() || depositCents <= Math.max(heldCents(line), waitingCents(line));
-    }
-
-    /** Whether the line's greatest waiting entry is a conditional change, or in a set that has taken no allowance yet. */
-    private boolean mayWaitInVain(int line) {
-        if (lines.staged(line) == NONE) {
-            return false;
-        }
-        int set = sets.member(lines.staged(line)).set();
-        return sets.tag(set) == Entries.NO_TAG || sets.uncountedBids(set) > 0;
-    }
-
-    /** The deposit of the line's greatest waiting entry. */
-    private long waitingCents(int line) {
-        return lines.staged(line) == NONE
-                ? WITHDRAWN
-                : sets.member(lines.staged(line)).deposit();
+        return isWithdrawal || depositCents <= Math.max(lines.heldCents(line), depositCents(staged));
     }
 
     @Override
-    public void prefetch(CheckedBatch checked, int from, int to) {
-        Entries entries = checked.batch().entries();
-        slots.prefetch(from, to, checked::slot);
-        keys.prefetch(entries, from, to);
-        lines.prefetch(from, to, i -> entries.line(i, checked.slot(i)).of(keys.find(entries.key(i)), entries.lot(i)));
+    public void count(CheckedBatch filed, int from, int to) {
+        int[] rows = table.rows(filed.batch().header());
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += keys.get(table.key(rows[i]), Sum.HELD_CENTS) + lines.heldCents(table.line(rows[i]));
+        }
+        prefetched = sum;
+        Entries entries = filed.batch().entries();
+        for (int i = from; i < to; i++) {
+            if (table.isWellSigned(rows[i])) {
+                enter(table.original(rows[i]), entries, i, true);
+            }
+        }
     }
 
     @Override
     public void count(Digest slot, Entries entries, int index) {
-        enter(slot, entries, index, true);
+        enter(table.addAhead(slot, entries, index), entries, index, true);
     }
 
     @Override
     public void hold(Digest slot, Entries entries, int index) {
-        enter(slot, entries, index, false);
+        enter(table.addAhead(slot, entries, index), entries, index, false);
     }
 
     /** From now on the lines of these lots hold nothing. They include all that it was given before. */
     public void withdraw(List<Integer> lots) {
-        if (lots.size() == withdrawnLots.cardinality()) {
-            return;
+        if (lots.size() != withdrawnLots.cardinality()) {
+            lots.forEach(withdrawnLots::set);
+            lines.all().filter(line -> withdrawnLots.get(table.lotOfLine(line))).forEach(this::review);
         }
-        BitSet all = new BitSet();
-        lots.forEach(all::set);
-        for (int line = 0; line < lines.size(); line++) {
-            if (all.get(lines.lot(line))) {
-                keys.add(lines.key(line), Sum.HELD_CENTS, -heldCents(line));
-            }
-        }
-        withdrawnLots.or(all);
     }
 
-    private void enter(Digest slot, Entries entries, int index, boolean isCertain) {
-        int number = slots.add(slot);
-        int key = keys.add(entries.key(index));
-        boolean isNew = !seen.get(number);
-        seen.set(number);
-        if (entries.isCommit(index) && isNew && !isCertain) {
-            holdForCommit(key, slot, entries.only(index));
+    /** @param row the first of its slot */
+    protected void enter(int row, Entries entries, int index, boolean isCertain) {
+        int key = table.key(row);
+        boolean isNew = !seen.get(row);
+        seen.set(row);
+        if (table.isCommit(row)) {
+            enterCommit(row, entries.only(index), isNew, isCertain);
+        } else {
+            enterOnItsLine(row, isNew, isCertain);
         }
-        Precedence precedence = entries.precedence(index, slot);
-        Scope scope = entries.scope(index);
-        boolean isByMark = isByMark(entries, index);
-        boolean waits = precedence.tag() != Entries.NO_TAG || (scope instanceof Scope.Conditional && !isByMark);
-        int set = waits ? sets.set(key, precedence.revision(), precedence.tag()) : NONE;
-        boolean sweeps = isCertain && scope.equals(Scope.SWEEP);
-        if (!entries.isMember(index)) {
-            long revision = entries.isPlain(index) ? Long.MAX_VALUE : precedence.revision();
+        if (!table.isMember(row)) {
+            long revision = table.isPlain(row) ? Long.MAX_VALUE : table.revision(row);
             keys.add(key, Sum.LATEST, Math.max(0, revision - keys.get(key, Sum.LATEST)));
         }
-        if (entries.isCommit(index) || scope instanceof Scope.Conditional) {
-            boolean isDoubted = !isCertain && (isNew || doubtedOnNoLine.get(number));
-            keys.add(key, Sum.DOUBTS, Boolean.compare(isDoubted, doubtedOnNoLine.get(number)));
-            doubtedOnNoLine.set(number, isDoubted);
-        }
-        if (entries.isCommit(index)) {
-            sets.commit(set, isCertain ? entries.commit(index).count() : 0);
-            sweepingSets.set(set, sweeps || sweepingSets.get(set));
-        } else {
-            int knownLines = lines.size();
-            int line = lines.add(key, entries.lot(index), entries.line(index, slot));
-            if ((line == knownLines || walks.has(key)) && !entries.isPlain(index)) {
-                cover(line);
-            }
-            int knownMarks = marks.count();
-            boolean hasMark = hasMarks && entries.mark(index) != Entries.NO_MARK && !entries.isPlain(index);
-            int mark = hasMark ? marks.add(line, entries.mark(index)) : NONE;
-            if (isNew) {
-                keys.add(key, Sum.BIDS, precedence.withdrawal() || entries.isMember(index) ? 0 : 1);
-                keys.add(key, Sum.CHANGES, (line < knownLines ? 1 : 0) + (hasMark && mark < knownMarks ? 1 : 0));
-                tookBackABid.set(number, takesBackABid(line, precedence, entries, index));
-            }
-            if (isByMark) {
-                follow(mark, line, isCertain ? precedence.revision() : 0);
-                return;
-            }
-            long beforeCents = heldCents(line);
-            long cents = Math.min(depositCents(entries, index), mostCents(key, beforeCents));
-            Top entry = new Top(precedence.revision(), number, set, precedence.withdrawal() ? WITHDRAWN : cents);
-            int doubtedLines = doubts.size();
-            if (set != NONE) {
-                if (isNew) {
-                    stage(line, entry, mark, scope);
-                    if (entries.isMember(index) && !precedence.withdrawal()) {
-                        sets.addBid(set, liveCents(entries, index));
-                    }
-                }
-                if (isCertain && scope instanceof Scope.Conditional) {
-                    conditions.confirm(line, precedence.revision());
-                }
-            } else if (isCertain) {
-                raise(line, entry, mark, true);
-            } else if (rises(line, precedence)) {
-                doubts.merge(line, new Doubt(precedence, entry.deposit(), mark), Doubt::and);
-            }
-            conditions.judge(line, doubt(line).isPresent());
-            keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
-            keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
-            if (!entries.isMember(index)) {
-                follow(mark, line, isCertain && !waits ? precedence.revision() : 0);
-            }
-        }
-        if (set != NONE) {
-            if (entries.isCommit(index) || sets.isCommitted(set)) {
-                keys.add(key, Sum.BIDS, sets.takeUncountedBids(set));
-            }
-            if (sets.isWhole(set)) {
-                walks.begin(key, new Walk(() -> sets.takeWaiting(set), member -> release(key, sets.member(member))));
-                if (sweepingSets.get(set)) {
-                    sweep(key, Floors.EVERY_LOT, precedence.revision(), number);
-                }
-            }
-            if (entries.isCommit(index) && isCertain) {
-                freeForCommit(key, new Top(precedence.revision(), number, set, WITHDRAWN));
-            }
-        } else if (sweeps) {
-            sweep(key, entries.lot(index), precedence.revision(), number);
-        }
     }
 
-    /** A commit that the cut may leave out holds what it would add, as a doubt on a line that no entry can name. */
-    private void holdForCommit(int key, Digest slot, Entries entry) {
-        Precedence commit = entry.precedence(0, slot);
-        // A book's sum is nearly always exact. A small set's costs less to make so than its signature does.
-        if (!entry.scope(0).equals(Scope.SWEEP)
-                && sets.arrived(sets.find(key, commit.revision(), commit.tag())) < PendingWalks.TURN) {
-            weigh(slot, entry);
-        }
-        long addedCents = effectOfCommit(key, slot, entry, 0).addedCents();
-        scales.forget(key);
-        if (addedCents > 0) {
-            int line = lines.add(key, Floors.EVERY_LOT, new Line(commit.revision(), commit.tag()));
-            if (doubt(line).isEmpty() && lines.top(line).isEmpty()) {
-                doubts.put(line, new Doubt(commit, Math.min(addedCents, mostCents(key, 0)), NONE));
-                keys.add(key, Sum.DOUBTS, 1);
-                keys.add(key, Sum.HELD_CENTS, heldCents(line));
-            }
-        }
-    }
-
-    /** That ends once its members hold their own deposits. */
-    private void freeForCommit(int key, Top commit) {
-        int line = lines.find(key, Floors.EVERY_LOT, new Line(commit.revision(), sets.tag(commit.set())));
-        if (doubt(line).isPresent()) {
-            walks.after(List.of(key), () -> raiseAndCount(key, line, commit, NONE, false));
-        }
-    }
-
-    private void sweep(int key, int lot, long revision, int slot) {
-        if (floors.lift(key, lot, new Top(revision - 1, slot, NONE, WITHDRAWN))) {
+    private void enterOnItsLine(int row, boolean isNew, boolean isCertain) {
+        int key = table.key(row);
+        int line = table.line(row);
+        boolean isMember = table.isMember(row);
+        boolean isWithdrawal = table.isWithdrawal(row);
+        if (!lines.add(line, key, table.lot(row)) && isNew) {
             keys.add(key, Sum.CHANGES, 1);
+            if (rises(row) && takesBackABid(line, isWithdrawal, isMember, depositCents(row))) {
+                tookBackABid.set(row);
+            }
         }
-    }
-
-    private void cover(int line) {
-        floors.over(line)
-                .filter(_ -> !showsAPlainBid(line))
-                .ifPresent(floor -> raiseAndCount(lines.key(line), line, floor, NONE, false));
-        endByMark(line);
-    }
-
-    /**
-     * Ends the bids that an entry's mark ends, and notes where the mark is now.
-     *
-     * @param revision the entry's, or 0 unless it is sure to count
-     */
-    private void follow(int mark, int line, long revision) {
-        if (mark == NONE) {
+        if (isMember) {
+            if (isNew) {
+                stage(row);
+            }
+            advance(key, table.set(row));
             return;
         }
-        int former = marks.line(mark);
-        if (marks.lift(mark, revision) && marks.mayBeOnSeveralLines(mark)) {
-            floors.coverAll(lines.key(line), lines.lot(line));
-        }
-        endByMark(line);
-        if (former != line) {
-            endByMark(former);
-            if (mayHaveABid(line, mark, Long.MAX_VALUE)) {
-                marks.move(mark, line, mayHaveABid(former, mark, Long.MAX_VALUE));
+        keys.add(key, Sum.BIDS, isNew && !isWithdrawal ? 1 : 0);
+        if (!isCertain) {
+            doubt(row);
+        } else {
+            raise(row);
+            if (table.isSweep(row)) {
+                sweep(row);
             }
         }
     }
 
-    private void endByMark(int line) {
-        long beforeCents = heldCents(line);
-        int doubtedLines = doubts.size();
-        lines.top(line).ifPresent(top -> {
-            marks.judgeTop(line, top.revision());
-            // A top that had been ended may hold again.
-            long mostCents = mostCents(lines.key(line), beforeCents);
-            if (top.deposit() > mostCents) {
-                lines.setTop(line, new Top(top.revision(), top.slot(), top.set(), mostCents));
+    private void enterCommit(int row, Entries entry, boolean isNew, boolean isCertain) {
+        int key = table.key(row);
+        int set = table.set(row);
+        if (isNew && !isCertain) {
+            holdForCommit(row, entry);
+            doubtedCommits.set(row);
+            keys.add(key, Sum.DOUBTS, 1);
+        } else if (isCertain) {
+            keys.add(key, Sum.DOUBTS, doubtedCommits.get(row) ? -1 : 0);
+            doubtedCommits.clear(row);
+            sets.commit(set, table.placeInSet(row));
+            if (table.isSweep(row)) {
+                sets.setSweep(set, row);
             }
+        }
+        keys.add(key, Sum.BIDS, sets.takeUncountedBids(set));
+        advance(key, set);
+        if (isCertain && heldForCommits.containsKey(key)) {
+            // By then its members hold their own deposits.
+            walks.after(
+                    List.of(key),
+                    () -> freeCommits(key, all -> all.subMap(table.date(row), true, table.date(row), true)));
+        }
+    }
+
+    private void holdForCommit(int row, Entries entry) {
+        int key = table.key(row);
+        int set = table.set(row);
+        // A book's sum is nearly always exact. A small set's costs less to make so than its signature does.
+        if (!table.isSweep(row) && sets.arrived(set) < PendingWalks.TURN) {
+            weigh(table.slot(row), entry);
+        }
+        long cents = Math.min(effectOfCommit(key, table.slot(row), entry, 0).addedCents(), roomCents(key));
+        scales.forget(key);
+        if (cents > 0
+                && heldForCommits.computeIfAbsent(key, _ -> new TreeMap<>()).putIfAbsent(table.date(row), cents)
+                        == null) {
+            keys.add(key, Sum.DOUBTS, 1);
+            keys.add(key, Sum.HELD_CENTS, cents);
+        }
+    }
+
+    private void freeCommits(int key, UnaryOperator<NavigableMap<Precedence, Long>> which) {
+        heldForCommits.computeIfPresent(key, (_, all) -> {
+            Map<Precedence, Long> freed = which.apply(all);
+            keys.add(key, Sum.DOUBTS, -freed.size());
+            freed.values().forEach(cents -> keys.add(key, Sum.HELD_CENTS, -cents));
+            freed.clear();
+            return all.isEmpty() ? null : all;
         });
-        if (doubt(line)
-                .filter(doubt -> marks.ends(doubt.mark(), doubt.greatest().revision()))
-                .isPresent()) {
-            doubts.remove(line);
+    }
+
+    private void stage(int member) {
+        int line = table.line(member);
+        sets.add(table.set(member), member);
+        if (!table.isWithdrawal(member)) {
+            sets.addBid(table.set(member), liveCents(member));
         }
-        int staged = lines.staged(line);
-        if (staged != NONE
-                && marks.ends(sets.heldMark(staged), asTop(sets.member(staged)).revision())) {
-            lines.setStaged(line, NONE);
-        }
-        conditions.judge(line, doubt(line).isPresent());
-        keys.add(lines.key(line), Sum.DOUBTS, doubts.size() - doubtedLines);
-        keys.add(lines.key(line), Sum.HELD_CENTS, heldCents(line) - beforeCents);
-    }
-
-    /** Whether the line has a bid that an entry with this mark and revision would end. */
-    private boolean mayHaveABid(int line, int mark, long revision) {
-        int staged = line == NONE ? NONE : lines.staged(line);
-        return (marks.of(line) == mark && lines.top(line).orElseThrow().revision() < revision)
-                || doubt(line)
-                        .filter(doubt -> doubt.mark() == mark
-                                && doubt.cents() != WITHDRAWN
-                                && doubt.greatest().revision() < revision)
-                        .isPresent()
-                || (staged != NONE
-                        && sets.heldMark(staged) == mark
-                        && aBidWaits(line)
-                        && asTop(sets.member(staged)).revision() < revision);
-    }
-
-    private boolean isByMark(Entries entries, int index) {
-        return hasMarks && Scope.isByMark(entries.scope(index), entries.isWithdrawal(index), entries.mark(index));
-    }
-
-    private boolean showsAPlainBid(int line) {
-        return lines.top(line)
-                .map(Top::revision)
-                .or(() -> doubt(line).map(doubt -> doubt.greatest().revision()))
-                .equals(Optional.of(0L));
-    }
-
-    private void stage(int line, Top entry, int mark, Scope scope) {
-        int member = sets.add(new StagedSets.Member(entry.set(), line, entry.slot(), entry.deposit(), mark));
-        if (rises(line, precedence(entry))) {
-            if (scope instanceof Scope.Conditional condition) {
-                conditions.add(line, entry, condition, mark);
-            }
-            boolean aBid = aBidWaits(line) || entry.deposit() != WITHDRAWN;
-            int heldMark = lines.staged(line) == NONE || sets.heldMark(lines.staged(line)) == mark ? mark : NONE;
-            if (!isBelowStaged(line, entry)) {
-                lines.setStaged(line, member);
-            }
-            sets.hold(lines.staged(line), aBid, heldMark);
+        if (rises(member)) {
+            lines.setABidWaits(line, lines.aBidWaits(line) || !table.isWithdrawal(member));
+            keepGreater(line, Part.STAGED, member);
         }
     }
 
-    private void release(int key, StagedSets.Member member) {
-        long cents = Math.min(member.deposit(), mostCents(key, heldCents(member.line())));
-        raiseAndCount(
-                key,
-                member.line(),
-                new Top(sets.revision(member.set()), member.slot(), member.set(), cents),
-                member.mark(),
-                !sweepingSets.get(member.set()));
-        follow(member.mark(), member.line(), sets.revision(member.set()));
-        keys.add(key, Sum.CHANGES, 1);
-    }
-
-    private void raiseAndCount(int key, int line, Top entry, int mark, boolean mayInherit) {
-        long beforeCents = heldCents(line);
-        int doubtedLines = doubts.size();
-        raise(line, entry, mark, mayInherit);
-        keys.add(key, Sum.DOUBTS, doubts.size() - doubtedLines);
-        keys.add(key, Sum.HELD_CENTS, heldCents(line) - beforeCents);
-    }
-
-    /** Makes a certain entry its line's top, unless it is overridden. */
-    private void raise(int line, Top entry, int mark, boolean mayInherit) {
-        Precedence precedence = precedence(entry);
-        boolean inherits = mayInherit && mark == NONE && !precedence.withdrawal();
-        int markOfBid = precedence.withdrawal() ? NONE : mark;
-        if (rises(line, precedence)) {
-            if (inherits) {
-                lines.top(line).ifPresent(below -> marks.inherit(line, below.revision()));
-            } else {
-                marks.setTop(line, markOfBid);
-            }
-            lines.setTop(line, entry);
-            if (!isBelowStaged(line, entry)) {
-                lines.setStaged(line, NONE);
-            }
-            if (doubt(line)
-                    .filter(doubt -> !doubt.greatest().overrides(precedence))
-                    .isPresent()) {
-                doubts.remove(line);
-            }
-        } else if (!inherits) {
-            marks.interpose(line, entry.revision(), markOfBid);
+    /** Lets the members that wait count, if their set is whole. */
+    private void advance(int key, int set) {
+        if (sets.isCommitted(set)) {
+            keys.add(key, Sum.BIDS, sets.takeUncountedBids(set));
         }
-        conditions.judge(line, doubt(line).isPresent());
-    }
-
-    private boolean rises(int line, Precedence precedence) {
-        return lines.top(line).map(top -> precedence.overrides(precedence(top))).orElse(true);
-    }
-
-    private boolean isBelowStaged(int line, Top entry) {
-        int staged = lines.staged(line);
-        return staged != NONE && precedence(asTop(sets.member(staged))).overrides(precedence(entry));
-    }
-
-    private Top asTop(StagedSets.Member member) {
-        return new Top(sets.revision(member.set()), member.slot(), member.set(), member.deposit());
-    }
-
-    private Precedence precedence(Top entry) {
-        long tag = entry.set() == NONE ? Entries.NO_TAG : sets.tag(entry.set());
-        return new Precedence(entry.revision(), tag, entry.deposit() == WITHDRAWN, slots.slot(entry.slot()));
-    }
-
-    private boolean mayShowABid(int line) {
-        return line != NONE
-                && (topIsABid(line)
-                        || doubt(line)
-                                .filter(doubt -> doubt.cents() != WITHDRAWN)
-                                .isPresent()
-                        || aBidWaits(line));
-    }
-
-    private long heldCents(int line) {
-        if (line == NONE || withdrawnLots.get(lines.lot(line))) {
-            return 0;
+        if (sets.isWhole(set)) {
+            walks.begin(key, new Walk(() -> sets.takeWaiting(set), member -> {
+                raise(member);
+                keys.add(key, Sum.CHANGES, 1);
+            }));
+            if (sets.sweep(set) != NONE) {
+                sweep(sets.sweep(set));
+            }
         }
-        Optional<Top> top = lines.top(line);
-        long topCents =
-                top.isPresent() && !marks.isEnded(line) ? Math.max(0, top.get().deposit()) : 0;
-        return Math.max(
-                conditions.heldCents(line, topCents),
-                doubt(line).map(Doubt::cents).orElse(0L));
+    }
+
+    private void sweep(int row) {
+        if (floors.lift(row)) {
+            keys.add(table.key(row), Sum.CHANGES, 1);
+            if (table.isCommit(row)) {
+                freeCommits(table.key(row), all -> all.headMap(table.date(row), false));
+            }
+        }
+    }
+
+    private void raise(int row) {
+        keepGreater(table.line(row), Part.TOP, row);
+        review(table.line(row));
+    }
+
+    private void doubt(int row) {
+        int line = table.line(row);
+        if (rises(row)) {
+            keys.add(table.key(row), Sum.DOUBTS, lines.get(line, Part.DOUBT) == NONE ? 1 : 0);
+            keepGreater(line, Part.DOUBT, row);
+            if (!table.isWithdrawal(row) && depositCents(row) > depositCents(lines.get(line, Part.DEAREST_DOUBT))) {
+                lines.set(line, Part.DEAREST_DOUBT, row);
+            }
+            review(line);
+        }
+    }
+
+    private void keepGreater(int line, Part part, int row) {
+        int known = lines.get(line, part);
+        if (known == NONE || table.overrides(row, known)) {
+            lines.set(line, part, row);
+        }
+    }
+
+    /** Forgets what can no longer come to stand on the line, and has it hold enough for the rest. */
+    private void review(int line) {
+        int key = table.keyOfLine(line);
+        if (isBuried(lines.get(line, Part.STAGED))) {
+            lines.set(line, Part.STAGED, NONE);
+        }
+        if (isBuried(lines.get(line, Part.DOUBT))) {
+            lines.set(line, Part.DOUBT, NONE);
+            lines.set(line, Part.DEAREST_DOUBT, NONE);
+            keys.add(key, Sum.DOUBTS, -1);
+        }
+        long beforeCents = lines.heldCents(line);
+        long topCents = topIsABid(line) ? liveCents(lines.get(line, Part.TOP)) : 0;
+        long cents = Math.min(
+                Math.max(topCents, liveCents(lines.get(line, Part.DEAREST_DOUBT))), roomCents(key) + beforeCents);
+        lines.setHeldCents(line, cents);
+        keys.add(key, Sum.HELD_CENTS, cents - beforeCents);
+    }
+
+    private boolean isBuried(int row) {
+        return row != NONE && !rises(row);
+    }
+
+    /** Whether the entry would be its line's top, and is not swept. */
+    private boolean rises(int row) {
+        int top = lines.get(table.line(row), Part.TOP);
+        return (top == NONE || (top != row && table.overrides(row, top))) && !floors.end(row);
+    }
+
+    /** The same for one that has no row. */
+    private boolean rises(int key, int lot, int line, Precedence entry) {
+        int top = lines.get(line, Part.TOP);
+        return (top == NONE || entry.overrides(table.precedence(top)))
+                && !floors.end(key, lot, entry.revision(), entry.tag());
     }
 
     private boolean topIsABid(int line) {
-        return lines.top(line)
-                .filter(top -> top.deposit() != WITHDRAWN && !marks.isEnded(line))
-                .isPresent();
+        int top = lines.get(line, Part.TOP);
+        return top != NONE && !table.isWithdrawal(top) && !floors.end(top);
     }
 
-    /** What a line that holds so much may hold instead, so that its key's sum cannot overflow. */
-    private long mostCents(int key, long lineCents) {
-        return MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS) + lineCents;
+    /** What the key may hold in addition, so that its sum cannot overflow. */
+    private long roomCents(int key) {
+        return MAX_HELD_CENTS - keys.get(key, Sum.HELD_CENTS);
     }
 
-    private boolean aBidWaits(int line) {
-        return lines.staged(line) != NONE && sets.holdsABid(lines.staged(line));
+    /** What the entry holds if it stands. */
+    protected final long liveCents(int row) {
+        return row == NONE || withdrawnLots.get(table.lot(row)) ? 0 : depositCents(row);
     }
 
-    private Optional<Doubt> doubt(int line) {
-        return doubts.isEmpty() ? Optional.empty() : Optional.ofNullable(doubts.get(line));
-    }
-
-    private long liveCents(Entries entries, int index) {
-        return withdrawnLots.get(entries.lot(index)) ? 0 : depositCents(entries, index);
-    }
-
-    private long depositCents(Entries entries, int index) {
+    protected final long depositCents(Entries entries, int index) {
         return holdsDeposits ? entries.depositCents(index) : 0;
+    }
+
+    /** Less than any for {@code NONE}. */
+    private long depositCents(int row) {
+        return row == NONE ? -1 : holdsDeposits ? table.depositCents(row) : 0;
     }
 }

@@ -14,8 +14,14 @@ public interface DepositCounter {
     /** Above any balance, and far enough below overflow that several auctions' sums can be added up. */
     long MAX_HELD_CENTS = 1L << 55;
 
-    /** Says that these entries are about to be counted, which is then quicker. */
-    default void prefetch(CheckedBatch checked, int from, int to) {}
+    /** Counts the well-signed ones among some entries that have just been filed. */
+    default void count(CheckedBatch filed, int from, int to) {
+        for (int i = from; i < to; i++) {
+            if (filed.wellSigned().get(i)) {
+                count(filed.slot(i), filed.batch().entries(), i);
+            }
+        }
+    }
 
     /** Counts an entry that will be in the cut. */
     void count(Digest slot, Entries entries, int index);

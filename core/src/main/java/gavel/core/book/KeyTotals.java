@@ -1,11 +1,8 @@
 package gavel.core.book;
 
-import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
-import gavel.protocol.bid.SlotTable;
 
-/** Numbers keys as they are first seen, and keeps a few sums for each. A liar can put a new key in every entry, so it has no objects. */
+/** A few sums for each of the table's keys. A liar can put a new key in every entry, so it has no objects. */
 final class KeyTotals {
     /** Each is a part of one column. */
     enum Sum {
@@ -28,33 +25,20 @@ final class KeyTotals {
         }
     }
 
-    private final SlotTable table;
+    private final PagedRows rows;
 
-    /** @param salt secret from bidders */
-    KeyTotals(long salt, PagedRows.Overflow overflow) {
-        this.table = new SlotTable(Sum.LATEST.column + 1, salt, overflow);
+    KeyTotals(PagedRows.Overflow overflow) {
+        this.rows = new PagedRows(Sum.LATEST.column + 1, overflow);
     }
 
-    /** The key's number, which it gets now if it has none. */
-    int add(VerifyingKey key) {
-        return table.add(SlotTable.words(key));
-    }
-
-    /** The key's number, or {@link SlotTable#ABSENT}, whose sums are all 0. */
-    int find(VerifyingKey key) {
-        return table.find(SlotTable.words(key));
-    }
-
-    void prefetch(Entries entries, int from, int to) {
-        table.prefetchKeys(entries, from, to);
-    }
-
+    /** 0 for a key that has no number, too. */
     long get(int key, Sum sum) {
-        return key == SlotTable.ABSENT ? 0 : (table.get(key, sum.column) >>> sum.shift) & sum.mask;
+        return (rows.getOrZero(key, sum.column) >>> sum.shift) & sum.mask;
     }
 
     /** No sum may go below 0. */
     void add(int key, Sum sum, long more) {
-        table.set(key, sum.column, table.get(key, sum.column) + (more << sum.shift));
+        rows.growTo(key);
+        rows.set(key, sum.column, rows.get(key, sum.column) + (more << sum.shift));
     }
 }

@@ -1,138 +1,114 @@
 package gavel.core.book;
 
-import gavel.protocol.bid.Line;
+import static gavel.protocol.table.EntryTable.NONE;
+
 import gavel.protocol.bid.PagedRows;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.SlotTable;
 import gavel.wire.Digest;
-import java.util.Optional;
-import java.util.function.IntFunction;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** Numbers the {@link Book}'s lines, and packs what it knows of each into four longs. */
+/** What the {@link Book} knows of each line, by the table's numbers. Any line that it has not been given is empty. */
 final class LineTops {
-    /** In place of a deposit. */
-    static final long WITHDRAWN = -1;
+    /** The entries that a line keeps, each as its row. */
+    enum Part {
+        /** The greatest that is sure to count. */
+        TOP,
 
-    /** In place of a number. */
-    static final int NONE = SlotTable.ABSENT;
+        /** The greatest member that would override the top once its set is whole. */
+        STAGED,
 
-    /** @param slot its number, as is {@code set}, which is {@link #NONE} for an entry in no set */
-    record Top(long revision, int slot, int set, long deposit) {}
+        /** Of the doubts that would override the top, the greatest. */
+        DOUBT,
 
-    // The slot's number is split over what a revision and a deposit leave. All numbers are stored plus one.
-    private static final int REVISION = 0;
-    private static final int DEPOSIT = 1;
-    private static final int SET_AND_STAGED = 2;
-    /** The previous line of its key, and the previous one of its bucket. */
-    private static final int CHAINS = 3;
+        /** And the bid among them with the largest deposit. */
+        DEAREST_DOUBT
+    }
+
+    private static final int PREVIOUS_OF_KEY = 4;
+    private static final int PREVIOUS_OF_BUCKET = 5;
+
+    /** A whole column. */
+    private static final int HELD_CENTS = 3;
 
     /** A key's lines on one lot share a bucket with some others, which costs less than a row for each key and lot. */
     private static final int BUCKETS = 1 << 14;
 
-    private static final int LOW_BITS = Long.numberOfLeadingZeros(Revision.MOST);
-    private static final int HIGH_BITS = 6;
-
-    private final SlotTable table;
+    private final PagedRows rows;
     private final long salt;
+    private final BitSet known = new BitSet();
+    private final BitSet aBidWaits = new BitSet();
+
+    /** Plus one. */
     private final int[] lastOfBucket = new int[BUCKETS];
+
     private final PagedRows lastOfKey;
 
     LineTops(long salt, PagedRows.Overflow overflow) {
-        this.table = new SlotTable(CHAINS + 1, salt, overflow);
+        this.rows = new PagedRows(HELD_CENTS + 1, overflow);
         this.salt = salt;
         this.lastOfKey = new PagedRows(1, overflow);
     }
 
-    void prefetch(int from, int to, IntFunction<Digest> lines) {
-        table.prefetch(from, to, lines);
-    }
-
-    int key(int line) {
-        return (int) table.slot(line).w2();
-    }
-
-    int lot(int line) {
-        return (int) table.slot(line).w3();
-    }
-
-    int size() {
-        return table.size();
-    }
-
-    /** The line's number, or {@link #NONE}. */
-    int find(int key, int lot, Line line) {
-        return table.find(line.of(key, lot));
-    }
-
-    /** The line's number, which it gets now if it has none. */
-    int add(int key, int lot, Line line) {
-        int known = size();
-        int number = table.add(line.of(key, lot));
-        if (number == known) {
-            int bucket = bucket(key, lot);
-            lastOfKey.growTo(key);
-            table.set(number, CHAINS, lastOfKey.get(key, 0) << Integer.SIZE | lastOfBucket[bucket]);
-            lastOfKey.set(key, 0, number + 1L);
-            lastOfBucket[bucket] = number + 1;
+    /** Says whether it is new. */
+    boolean add(int line, int key, int lot) {
+        if (known.get(line)) {
+            return false;
         }
-        return number;
+        known.set(line);
+        int bucket = bucket(key, lot);
+        rows.setNumber(line, PREVIOUS_OF_KEY, lastOfKey.number(key, 0));
+        rows.setNumber(line, PREVIOUS_OF_BUCKET, lastOfBucket[bucket] - 1);
+        lastOfKey.setNumber(key, 0, line);
+        lastOfBucket[bucket] = line + 1;
+        return true;
+    }
+
+    IntStream all() {
+        return known.stream();
     }
 
     IntStream ofKey(int key) {
-        lastOfKey.growTo(key);
-        return IntStream.iterate(
-                (int) lastOfKey.get(key, 0) - 1,
-                line -> line != NONE,
-                line -> (int) (table.get(line, CHAINS) >>> Integer.SIZE) - 1);
+        return chain(lastOfKey.number(key, 0), PREVIOUS_OF_KEY);
     }
 
     /** The key's lines on the lot, among others. */
     IntStream near(int key, int lot) {
-        return IntStream.iterate(
-                lastOfBucket[bucket(key, lot)] - 1, line -> line != NONE, line -> (int) table.get(line, CHAINS) - 1);
+        return chain(lastOfBucket[bucket(key, lot)] - 1, PREVIOUS_OF_BUCKET);
     }
 
-    Optional<Top> top(int line) {
-        if (line == NONE) {
-            return Optional.empty();
+    int get(int line, Part part) {
+        return rows.number(line, part.ordinal());
+    }
+
+    void set(int line, Part part, int row) {
+        rows.setNumber(line, part.ordinal(), row);
+    }
+
+    long heldCents(int line) {
+        return rows.getOrZero(line, HELD_CENTS);
+    }
+
+    void setHeldCents(int line, long cents) {
+        rows.set(line, HELD_CENTS, cents);
+    }
+
+    /** Whether any of the members that wait on the line is a bid. */
+    boolean aBidWaits(int line) {
+        return get(line, Part.STAGED) != NONE && aBidWaits.get(line);
+    }
+
+    void setABidWaits(int line, boolean waits) {
+        if (waits != aBidWaits.get(line)) {
+            aBidWaits.flip(line);
         }
-        long revision = table.get(line, REVISION);
-        long deposit = table.get(line, DEPOSIT);
-        int slot = (low(deposit, HIGH_BITS) << LOW_BITS | low(revision, LOW_BITS)) - 1;
-        return slot == NONE
-                ? Optional.empty()
-                : Optional.of(new Top(revision >>> LOW_BITS, slot, set(line), deposit >> HIGH_BITS));
     }
 
-    void setTop(int line, Top top) {
-        table.set(line, REVISION, top.revision() << LOW_BITS | low(top.slot() + 1L, LOW_BITS));
-        table.set(line, DEPOSIT, top.deposit() << HIGH_BITS | (top.slot() + 1L) >> LOW_BITS);
-        setNumbers(line, top.set(), staged(line));
-    }
-
-    /** The greatest member of {@link StagedSets} that would override the top, or {@link #NONE}. */
-    int staged(int line) {
-        return (int) table.get(line, SET_AND_STAGED) - 1;
-    }
-
-    void setStaged(int line, int member) {
-        setNumbers(line, set(line), member);
+    private IntStream chain(int last, int previous) {
+        return IntStream.iterate(last, line -> line != NONE, line -> rows.number(line, previous));
     }
 
     private int bucket(int key, int lot) {
-        return (int) SlotTable.hash(new Digest(key, lot, 0, 0), salt) & (BUCKETS - 1);
-    }
-
-    private int set(int line) {
-        return (int) (table.get(line, SET_AND_STAGED) >>> Integer.SIZE) - 1;
-    }
-
-    private void setNumbers(int line, int set, int staged) {
-        table.set(line, SET_AND_STAGED, (set + 1L) << Integer.SIZE | (staged + 1));
-    }
-
-    private static int low(long word, int bits) {
-        return (int) word & ((1 << bits) - 1);
+        return SlotTable.hash(new Digest(key, lot, 0, 0), salt) & (BUCKETS - 1);
     }
 }

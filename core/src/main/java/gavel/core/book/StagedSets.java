@@ -1,9 +1,8 @@
 package gavel.core.book;
 
+import static gavel.protocol.table.EntryTable.NONE;
+
 import gavel.protocol.bid.PagedRows;
-import gavel.protocol.bid.SlotTable;
-import gavel.wire.Digest;
-import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -11,150 +10,95 @@ import java.util.stream.IntStream;
  * members as a commit names. Only its own key can make that untrue, and the tally then judges the funds all the same.
  */
 final class StagedSets {
-    /**
-     * @param slot its number, as are {@code line}, {@code set} and {@code mark}
-     * @param deposit as the book has it for a line's top
-     */
-    record Member(int set, int line, int slot, long deposit, int mark) {}
-
-    // A set's columns. Its waiting members are a chain back from the latest, by their numbers plus one.
+    // A set's columns. Its waiting members are a chain back from the latest. Rows are stored plus one.
     private static final int LATEST = 0;
     private static final int ARRIVED = 1;
     private static final int COMMITTED = 2;
     private static final int CENTS = 3;
     private static final int UNCOUNTED_BIDS = 4;
+    private static final int SWEEP = 5;
 
-    // A member's columns.
-    private static final int SET_AND_PREVIOUS = 0;
-    private static final int LINE_AND_SLOT = 1;
-    private static final int DEPOSIT = 2;
-    private static final int MARK_AND_HELD_MARK = 3;
+    private final PagedRows sets;
 
-    private final SlotTable sets;
-    private final PagedRows members;
-    private final BitSet holdsABid = new BitSet();
-    private int count;
+    /** By a member's row, two to a column: the one that came before it. */
+    private final PagedRows previous;
 
-    StagedSets(long salt, PagedRows.Overflow overflow) {
-        this.sets = new SlotTable(UNCOUNTED_BIDS + 1, salt, overflow);
-        this.members = new PagedRows(MARK_AND_HELD_MARK + 1, overflow);
+    StagedSets(PagedRows.Overflow overflow) {
+        this.sets = new PagedRows(SWEEP + 1, overflow);
+        this.previous = new PagedRows(1, overflow);
     }
 
-    /** The set's number, which it gets now if it has none. */
-    int set(int key, long revision, long tag) {
-        return sets.add(new Digest(revision, tag, key, 0));
-    }
-
-    /** The set's number, or {@link SlotTable#ABSENT}. */
-    int find(int key, long revision, long tag) {
-        return sets.find(new Digest(revision, tag, key, 0));
-    }
-
-    /** The deposits of its members so far. */
+    /** The deposits of its members so far. This and the next three also take {@code NONE}. */
     long cents(int set) {
-        return get(set, CENTS);
+        return sets.getOrZero(set, CENTS);
     }
 
     int arrived(int set) {
-        return (int) get(set, ARRIVED);
+        return (int) sets.getOrZero(set, ARRIVED);
     }
 
     /** The bids among its members that have yet to count against the allowance. */
     int uncountedBids(int set) {
-        return (int) get(set, UNCOUNTED_BIDS);
+        return (int) sets.getOrZero(set, UNCOUNTED_BIDS);
+    }
+
+    boolean isCommitted(int set) {
+        return sets.getOrZero(set, COMMITTED) > 0;
     }
 
     int takeUncountedBids(int set) {
         int bids = uncountedBids(set);
-        sets.set(set, UNCOUNTED_BIDS, 0);
+        set(set, UNCOUNTED_BIDS, 0);
         return bids;
     }
 
-    boolean isCommitted(int set) {
-        return get(set, COMMITTED) > 0;
-    }
-
-    private long get(int set, int column) {
-        return set == SlotTable.ABSENT ? 0 : sets.get(set, column);
+    void add(int set, int member) {
+        previous.setNumber(member / 2, member % 2, latest(set));
+        set(set, LATEST, member + 1L);
+        set(set, ARRIVED, arrived(set) + 1L);
     }
 
     void addBid(int set, long cents) {
-        sets.set(set, UNCOUNTED_BIDS, uncountedBids(set) + 1L);
-        sets.set(set, CENTS, Math.min(cents(set) + cents, DepositCounter.MAX_HELD_CENTS));
+        set(set, UNCOUNTED_BIDS, uncountedBids(set) + 1L);
+        set(set, CENTS, Math.min(cents(set) + cents, DepositCounter.MAX_HELD_CENTS));
     }
 
-    long revision(int set) {
-        return sets.slot(set).w0();
-    }
-
-    long tag(int set) {
-        return sets.slot(set).w1();
-    }
-
-    /** Returns its number. */
-    int add(Member member) {
-        members.growTo(count);
-        members.set(count, SET_AND_PREVIOUS, (long) member.set() << Integer.SIZE | sets.get(member.set(), LATEST));
-        members.set(count, LINE_AND_SLOT, (long) member.line() << Integer.SIZE | member.slot());
-        members.set(count, DEPOSIT, member.deposit());
-        setMarks(count, member.mark(), member.mark());
-        sets.set(member.set(), LATEST, count + 1L);
-        sets.set(member.set(), ARRIVED, sets.get(member.set(), ARRIVED) + 1);
-        return count++;
-    }
-
-    Member member(int number) {
-        long lineAndSlot = members.get(number, LINE_AND_SLOT);
-        int set = (int) (members.get(number, SET_AND_PREVIOUS) >>> Integer.SIZE);
-        return new Member(
-                set,
-                (int) (lineAndSlot >>> Integer.SIZE),
-                (int) lineAndSlot,
-                members.get(number, DEPOSIT),
-                mark(number));
-    }
-
-    /** Whether a bid is among a line's waiting entries is noted with the greatest of them. */
-    boolean holdsABid(int member) {
-        return holdsABid.get(member);
-    }
-
-    /** So is the mark that they all have, if there is one. */
-    int heldMark(int member) {
-        return (int) members.get(member, MARK_AND_HELD_MARK);
-    }
-
-    void hold(int member, boolean aBid, int heldMark) {
-        holdsABid.set(member, aBid);
-        setMarks(member, mark(member), heldMark);
-    }
-
-    private int mark(int member) {
-        return (int) (members.get(member, MARK_AND_HELD_MARK) >> Integer.SIZE);
-    }
-
-    private void setMarks(int member, int mark, int heldMark) {
-        members.set(member, MARK_AND_HELD_MARK, (long) mark << Integer.SIZE | Integer.toUnsignedLong(heldMark));
-    }
-
+    /** Takes a commit that is sure to be in the cut. */
     void commit(int set, int size) {
-        sets.set(set, COMMITTED, Math.max(sets.get(set, COMMITTED), size));
+        set(set, COMMITTED, Math.max(sets.getOrZero(set, COMMITTED), size));
+    }
+
+    /** The row of such a commit that sweeps, or {@code NONE}. */
+    int sweep(int set) {
+        return (int) sets.getOrZero(set, SWEEP) - 1;
+    }
+
+    void setSweep(int set, int commit) {
+        set(set, SWEEP, commit + 1L);
     }
 
     boolean isWhole(int set) {
-        return sets.get(set, COMMITTED) > 0 && sets.get(set, ARRIVED) >= sets.get(set, COMMITTED);
+        return isCommitted(set) && arrived(set) >= sets.get(set, COMMITTED);
     }
 
     /** The members that still wait, which it then forgets. */
     IntStream takeWaiting(int set) {
         IntStream waiting = waiting(set);
-        sets.set(set, LATEST, 0);
+        set(set, LATEST, 0);
         return waiting;
     }
 
     /** The latest comes first. */
     IntStream waiting(int set) {
-        int latest = set == SlotTable.ABSENT ? -1 : (int) sets.get(set, LATEST) - 1;
-        return IntStream.iterate(latest, at -> at >= 0, at -> (int) members.get(at, SET_AND_PREVIOUS) - 1);
+        return IntStream.iterate(latest(set), row -> row != NONE, row -> previous.number(row / 2, row % 2));
+    }
+
+    private int latest(int set) {
+        return (int) sets.getOrZero(set, LATEST) - 1;
+    }
+
+    private void set(int set, int column, long value) {
+        sets.growTo(set);
+        sets.set(set, column, value);
     }
 }

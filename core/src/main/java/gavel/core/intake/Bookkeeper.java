@@ -10,29 +10,28 @@ import gavel.core.lane.Held;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.SlotIndex;
 import gavel.core.room.Allotment;
-import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Cells;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
-import gavel.wire.Digest;
+import gavel.protocol.table.EntryTable;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * Enters checked batches' well-signed entries in the {@link SlotIndex} and the {@link DepositCounter}. Those of this
+ * Files checked batches in the {@link EntryTable}, and counts their well-signed entries in the {@link DepositCounter}. Those of this
  * validator's earlier lanes also take its room again.
  */
 public final class Bookkeeper {
-    /** The core waits for no more than this, which is about a twentieth of a millisecond. */
-    private static final int ENTRIES_UNDER_ONE_LOCK = 64;
-
     private record Filing(List<CheckedBatch> batches, Runnable then) {}
 
     private final Self self;
     private final BookLock lock;
+    private final EntryTable table;
     private final SlotIndex slots;
     private final DepositCounter counter;
     private final Allotment allotment;
@@ -43,9 +42,16 @@ public final class Bookkeeper {
     private final Queue<Filing> waiting = new ArrayDeque<>();
 
     public Bookkeeper(
-            Self self, BookLock lock, SlotIndex slots, DepositCounter counter, Allotment allotment, Walker walker) {
+            Self self,
+            BookLock lock,
+            EntryTable table,
+            SlotIndex slots,
+            DepositCounter counter,
+            Allotment allotment,
+            Walker walker) {
         this.self = self;
         this.lock = lock;
+        this.table = table;
         this.slots = slots;
         this.counter = counter;
         this.allotment = allotment;
@@ -55,10 +61,11 @@ public final class Bookkeeper {
     /** Files firm batches, and runs {@code then} once they are in the book. A few entries are not worth a job. */
     public void file(List<CheckedBatch> batches, Runnable then) {
         Filing filing = new Filing(batches, then);
-        if (batches.stream().mapToInt(it -> it.batch().header().count()).sum()
-                < self.host().threshold(Threshold.SLICE)) {
+        if (waiting.isEmpty()
+                && batches.stream().mapToInt(it -> it.batch().header().count()).sum()
+                        < self.host().threshold(Threshold.SLICE)) {
             lock.takeForTheCore();
-            batches.forEach(batch -> enter(batch, 0, batch.batch().header().count()));
+            enter(batches, Runnable::run);
             finish(filing);
             return;
         }
@@ -70,6 +77,9 @@ public final class Bookkeeper {
 
     /** Holds the deposits of a batch that is not firm. */
     public void hold(CheckedBatch checked) {
+        if (table.isClosed()) {
+            return;
+        }
         lock.takeForTheCore();
         heldAhead.add(place(checked.batch().header()));
         checked.wellSigned().stream().forEach(i -> {
@@ -80,6 +90,9 @@ public final class Bookkeeper {
 
     /** Frees what such a batch withdraws or replaces, once it is certain to be in the cut. */
     public void count(CheckedBatch checked) {
+        if (table.isClosed()) {
+            return;
+        }
         lock.takeForTheCore();
         checked.wellSigned().stream()
                 .forEach(i -> counter.count(checked.slot(i), checked.batch().entries(), i));
@@ -104,32 +117,31 @@ public final class Bookkeeper {
     }
 
     private Filing enterOnWorker(Filing filing) {
-        for (CheckedBatch batch : filing.batches()) {
-            int count = batch.batch().header().count();
-            for (int done = 0; done < count; done += ENTRIES_UNDER_ONE_LOCK) {
-                int from = done;
-                lock.onWorker(() -> enter(batch, from, Math.min(count, from + ENTRIES_UNDER_ONE_LOCK)));
-            }
-        }
+        enter(filing.batches(), lock::onWorker);
         return filing;
     }
 
-    private void enter(CheckedBatch checked, int from, int to) {
-        Entries entries = checked.batch().entries();
-        counter.prefetch(checked, from, to);
-        for (int i = from; i < to; i++) {
-            if (checked.wellSigned().get(i)) {
-                Digest slot = checked.slot(i);
-                counter.count(slot, entries, i);
-                slots.place(slot, checked.batch().header(), i);
+    /** A few at a time, so that the core never waits more than about a twentieth of a millisecond for the lock. */
+    private void enter(List<CheckedBatch> batches, Consumer<Runnable> underTheLock) {
+        for (CheckedBatch batch : batches) {
+            int count = batch.batch().header().count();
+            for (int done = 0; done < count; done += Cells.AT_ONCE) {
+                int from = done;
+                int to = Math.min(count, from + Cells.AT_ONCE);
+                underTheLock.accept(() -> {
+                    table.file(batch, from, to);
+                    counter.count(batch, from, to);
+                });
             }
         }
     }
 
     private void finish(Filing filing) {
         for (CheckedBatch checked : filing.batches()) {
-            heldAhead.remove(place(checked.batch().header()));
             LaneId lane = checked.batch().header().lane();
+            if (heldAhead.remove(place(checked.batch().header())) || lane.owner() == self.validator()) {
+                checked.wellSigned().stream().forEach(i -> slots.forget(checked.slot(i)));
+            }
             if (lane.owner() == self.validator() && lane.boot() < self.boots().of(self.validator())) {
                 checked.wellSigned().stream()
                         .forEach(i -> allotment.chargeAgain(checked.batch().entries(), i, checked.slot(i)));

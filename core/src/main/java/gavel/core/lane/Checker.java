@@ -11,6 +11,8 @@ import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.table.EntryTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,6 +45,9 @@ public final class Checker implements FirmLanes {
         /** Those that the job has read from the disk, each with its way back there. Filing them must not read them again. */
         final Map<BatchBody, Supplier<Entries>> broughtBack = new LinkedHashMap<>();
 
+        /** Empty until the job has ended. */
+        List<CheckedBatch> checked = List.of();
+
         private final int fullWeight;
         private int weight;
 
@@ -67,43 +72,51 @@ public final class Checker implements FirmLanes {
             Stream.concat(vouched.stream(), unchecked.stream())
                     .map(StampedBatch::body)
                     .forEach(body -> body.bringBack().ifPresent(disk -> broughtBack.put(body, disk)));
-            List<CheckedBatch> checked = Stream.concat(
+            List<CheckedBatch> all = Stream.concat(
                             vouched.stream().map(CheckedBatch::vouchedFor), CheckedBatch.check(unchecked).stream())
+                    .sorted(Comparator.comparingInt(
+                            batch -> batch.batch().header().number()))
                     .toList();
-            checked.forEach(batch -> space.shelve(batch.batch().body()));
-            return checked;
+            all.forEach(batch -> space.shelve(batch.batch().body()));
+            return all;
         }
     }
 
     private static final class Progress {
         final List<CheckedBatch> checked = new ArrayList<>();
-        final Map<Integer, CheckedBatch> outOfOrder = new TreeMap<>();
         int started;
         boolean complete;
     }
 
     private final Self self;
     private final Replica replica;
+    private final EntryTable table;
     private final Vouchers vouchers;
     private final BooleanSupplier awaited;
     private final BiConsumer<List<CheckedBatch>, Runnable> file;
     private final Runnable onChange;
     private final Map<LaneId, Progress> progress = new TreeMap<>();
+
+    /** Those that are being checked. They are filed in this order, so each lane's batches are too. */
+    private final Queue<Load> checking = new ArrayDeque<>();
+
     private int jobs;
 
     /**
      * @param awaited whether bidding has ended, so that results wait on this work
-     * @param file enters checked batches in the book, and then says so. Only then do they count as firm here
+     * @param file enters checked batches in the table and the book, in the order of its calls, and then says so. Only then do they count as firm here
      */
     public Checker(
             Self self,
             Replica replica,
+            EntryTable table,
             Vouchers vouchers,
             BooleanSupplier awaited,
             BiConsumer<List<CheckedBatch>, Runnable> file,
             Runnable onChange) {
         this.self = self;
         this.replica = replica;
+        this.table = table;
         this.vouchers = vouchers;
         this.awaited = awaited;
         this.file = file;
@@ -136,12 +149,20 @@ public final class Checker implements FirmLanes {
                 return;
             }
             jobs++;
-            self.host()
-                    .work(
-                            priority(),
-                            () -> load.check(self.heapSpace()),
-                            batches -> file.accept(batches, () -> finish(batches, load)));
+            checking.add(load);
+            self.host().work(priority(), () -> load.check(self.heapSpace()), batches -> {
+                load.checked = batches;
+                while (!checking.isEmpty() && !checking.element().checked.isEmpty()) {
+                    Load next = checking.remove();
+                    file.accept(next.checked, () -> finish(next));
+                }
+            });
         }
+    }
+
+    @Override
+    public EntryTable table() {
+        return table;
     }
 
     @Override
@@ -203,14 +224,10 @@ public final class Checker implements FirmLanes {
         return lane.owner() == self.validator() && lane.boot() == self.boots().of(self.validator());
     }
 
-    private void finish(List<CheckedBatch> batches, Load load) {
-        for (CheckedBatch batch : batches) {
-            Progress known = of(batch.batch().header().lane());
-            known.outOfOrder.put(batch.batch().header().number(), batch);
-            for (CheckedBatch next; (next = known.outOfOrder.remove(known.checked.size() + 1)) != null; ) {
-                known.checked.add(next);
-                vouchers.add(next);
-            }
+    private void finish(Load load) {
+        for (CheckedBatch batch : load.checked) {
+            of(batch.batch().header().lane()).checked.add(batch);
+            vouchers.add(batch);
         }
         jobs--;
         load.broughtBack.forEach((body, disk) -> self.heapSpace().keep(body, disk, true));
@@ -242,6 +259,9 @@ public final class Checker implements FirmLanes {
                                         .get(number - 1)
                                         .stamped(lane.finalStampNs(number).orElseThrow())));
             }
+        }
+        if (complete()) {
+            table.close();
         }
     }
 

@@ -2,10 +2,14 @@ package gavel.core.lane;
 
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.table.EntryTable;
 import java.util.List;
 
 /** What the opening and the tally see of one auction's lanes: the batches that are certain to be in the cut. */
 public interface FirmLanes {
+    /** It has every batch that {@link #firm} shows. Another thread may be adding more, so search it only once it is closed. */
+    EntryTable table();
+
     /** Every lane known so far, in order. Some may end with no firm batch. */
     List<LaneId> lanes();
 

@@ -1,2 +1,2 @@
-/** Reads and mends what releases before 4.0.0 stored, and closes the auctions that they left open. Nothing new passes through it. */
+/** Reads and mends what earlier releases stored, and closes the auctions that they left open. Nothing new passes through it. */
 package gavel.core.legacy;

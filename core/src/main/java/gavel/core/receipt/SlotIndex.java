@@ -1,87 +1,61 @@
 package gavel.core.receipt;
 
-import gavel.protocol.bid.PagedRows;
-import gavel.protocol.bid.SlotTable;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
-/** Numbers one auction's well-signed slots, and knows a certified batch that has each. */
+/** Knows a certified batch for each of one auction's well-signed slots: from the table, and before that from what it is told. */
 public final class SlotIndex {
-    record Location(LaneId lane, int batch, int index) {}
-
-    /** A position in {@link #batches}, plus one, over the entry's index; negated while that batch is not firm, or else 0. */
-    private static final int LOCATION = 0;
-
-    private final SlotTable slots;
-    private final List<BatchHeader> batches = new ArrayList<>();
-
-    /** @param salt secret from bidders */
-    public SlotIndex(long salt, PagedRows.Overflow overflow) {
-        this.slots = new SlotTable(LOCATION + 1, salt, overflow);
+    record Location(LaneId lane, int batch, int index) {
+        Location(BatchHeader header, int index) {
+            this(header.lane(), header.number(), index);
+        }
     }
 
-    /** The slot's number, which it gets now if it has none. */
-    public int add(Digest slot) {
-        return slots.add(slot);
-    }
+    private final EntryTable table;
 
-    /** The slot's number, or {@link SlotTable#ABSENT}. */
-    public int find(Digest slot) {
-        return slots.find(slot);
-    }
+    // Only until their slots are filed.
+    private final Map<Digest, Location> certain = new HashMap<>();
+    private final Map<Digest, Location> ahead = new HashMap<>();
 
-    public void prefetch(int from, int to, IntFunction<Digest> coming) {
-        slots.prefetch(from, to, coming);
-    }
-
-    public Digest slot(int number) {
-        return slots.slot(number);
+    public SlotIndex(EntryTable table) {
+        this.table = table;
     }
 
     /** Notes that the slot is in a batch that is certain to be in the cut. */
     public void place(Digest slot, BatchHeader header, int index) {
-        place(slot, header, index, 1);
+        note(certain, slot, header, index);
     }
 
     /** The same for a certified batch that is not firm. */
     public void placeAhead(Digest slot, BatchHeader header, int index) {
-        place(slot, header, index, -1);
+        note(ahead, slot, header, index);
+    }
+
+    /** The table has the slot now, with a good signature. */
+    public void forget(Digest slot) {
+        certain.remove(slot);
+        ahead.remove(slot);
     }
 
     Optional<Location> locate(Digest slot) {
-        return locate(slot, 1);
+        int row = table.findWellSigned(slot);
+        return row == EntryTable.NONE
+                ? Optional.ofNullable(certain.get(slot))
+                : Optional.of(new Location(table.header(row), table.index(row)));
     }
 
     Optional<Location> locateAhead(Digest slot) {
-        return locate(slot, -1);
+        return Optional.ofNullable(ahead.get(slot));
     }
 
-    private void place(Digest slot, BatchHeader header, int index, int sign) {
-        int number = slots.add(slot);
-        if (slots.get(number, LOCATION) <= 0) {
-            if (batches.isEmpty() || !isSameBatch(batches.getLast(), header)) {
-                batches.add(header);
-            }
-            slots.set(number, LOCATION, sign * ((long) batches.size() << Integer.SIZE | index));
+    private void note(Map<Digest, Location> places, Digest slot, BatchHeader header, int index) {
+        if (table.findWellSigned(slot) == EntryTable.NONE) {
+            places.put(slot, new Location(header, index));
         }
-    }
-
-    private Optional<Location> locate(Digest slot, int sign) {
-        int number = slots.find(slot);
-        long location = number == SlotTable.ABSENT ? 0 : sign * slots.get(number, LOCATION);
-        if (location <= 0) {
-            return Optional.empty();
-        }
-        BatchHeader header = batches.get((int) (location >>> Integer.SIZE) - 1);
-        return Optional.of(new Location(header.lane(), header.number(), (int) location));
-    }
-
-    private static boolean isSameBatch(BatchHeader one, BatchHeader other) {
-        return one.number() == other.number() && one.lane().equals(other.lane());
     }
 }

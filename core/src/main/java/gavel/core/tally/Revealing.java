@@ -4,7 +4,6 @@ import gavel.core.host.CloseTimes.Step;
 import gavel.core.host.Host;
 import gavel.core.host.Self;
 import gavel.core.lane.FirmLanes;
-import gavel.protocol.bid.PagedRows;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Auction;
@@ -23,7 +22,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +42,6 @@ final class Revealing {
     private final FirmLanes lanes;
     private final Supplier<Optional<Opened>> opened;
     private final BiConsumer<OpenedCut, Opened> then;
-    private final PagedRows.Overflow space;
 
     /** Each lane's batches as they were given to the register. */
     private final Map<LaneId, List<CheckedBatch>> filed = new HashMap<>();
@@ -68,13 +65,11 @@ final class Revealing {
         this.lanes = lanes;
         this.opened = opened;
         this.then = then;
-        this.space = self.heapSpace().of(auction.id(), () -> register != null);
-        this.register = emptyRegister();
-    }
-
-    private Register emptyRegister() {
-        return new Register(
-                auction.listing().lots().size(), self.host().random().nextLong(), space);
+        this.register = new Register(
+                lanes.table(),
+                auction.listing().lots().size(),
+                auction.rules(),
+                self.heapSpace().of(auction.id(), () -> register != null));
     }
 
     void advance() {
@@ -107,27 +102,12 @@ final class Revealing {
         return batches;
     }
 
-    /**
-     * Has each lane filed again from the first batch to which the cut has given another stamp, and returns the register
-     * to file in. A register cannot take an early stamp back, so a later one has everything filed afresh.
-     */
-    private Register forgetRestamped(Register taken) {
-        for (Map.Entry<LaneId, List<CheckedBatch>> lane : filed.entrySet()) {
-            List<CheckedBatch> known = lane.getValue();
-            List<CheckedBatch> firm = lanes.firm(lane.getKey());
-            int first = Arrays.mismatch(known.toArray(), firm.toArray());
-            if (first < 0) {
-                continue;
-            }
-            if (IntStream.range(first, known.size())
-                    .anyMatch(at -> firm.get(at).batch().stampNs()
-                            > known.get(at).batch().stampNs())) {
-                filed.clear();
-                return emptyRegister();
-            }
-            known.subList(first, known.size()).clear();
-        }
-        return taken;
+    /** Has each lane given to the register again from the first batch to which the cut has given another stamp. */
+    private void forgetRestamped() {
+        filed.forEach((lane, known) -> {
+            int first = Arrays.mismatch(known.toArray(), lanes.firm(lane).toArray());
+            known.subList(first < 0 ? known.size() : first, known.size()).clear();
+        });
     }
 
     private void file(Register taken) {
@@ -143,9 +123,9 @@ final class Revealing {
     private void rank(Register taken) {
         register = null;
         self.closeTimes().reach(auction.listing(), Step.BATCHES);
-        Register usable = forgetRestamped(taken);
+        forgetRestamped();
         List<CheckedBatch> batches = takeUnfiled();
-        work(() -> new Paging(Standings.of(usable.add(batches), auction, self.shard())), this::hash);
+        work(() -> new Paging(Standings.of(taken.add(batches), auction, self.shard())), this::hash);
     }
 
     /** In short jobs that yield to the opening, whose steps wait on one another, until only this is left. */

@@ -9,7 +9,7 @@ import static gavel.core.bidding.Batches.withdrawal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Batches;
-import gavel.core.receipt.SlotIndex;
+import gavel.core.legacy.EarlierBook;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
 import gavel.protocol.Money;
@@ -19,6 +19,7 @@ import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Scope;
 import gavel.protocol.bid.Sealer;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,7 +47,10 @@ public class BookTest {
     }
 
     static Book emptyBook(Edition rules, long salt) {
-        return new Book(new SlotIndex(salt, PagedRows.Overflow.NONE), true, rules, salt, PagedRows.Overflow.NONE);
+        EntryTable table = new EntryTable(salt, PagedRows.Overflow.NONE);
+        return rules.has(Edition.V6)
+                ? new Book(table, true, PagedRows.Overflow.NONE)
+                : new EarlierBook(table, true, rules, PagedRows.Overflow.NONE);
     }
 
     @ParameterizedTest
@@ -207,8 +211,7 @@ public class BookTest {
 
     @Test
     void underACreditLimitNoDepositIsHeld() {
-        Book limit =
-                new Book(new SlotIndex(1, PagedRows.Overflow.NONE), false, Edition.NEWEST, 1, PagedRows.Overflow.NONE);
+        Book limit = new Book(new EntryTable(1, PagedRows.Overflow.NONE), false, PagedRows.Overflow.NONE);
         Entries entry = bid(9);
         assertThat(limit.effect(slot(entry), entry, 0).addedCents()).isZero();
         limit.count(slot(entry), entry, 0);

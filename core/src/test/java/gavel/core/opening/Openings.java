@@ -10,6 +10,7 @@ import gavel.core.host.Timer;
 import gavel.core.lane.FirmLanes;
 import gavel.core.message.Message;
 import gavel.core.message.OpeningMessage;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.lane.CheckedBatch;
@@ -21,6 +22,7 @@ import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.quorum.Certificate;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,6 +107,11 @@ final class Openings {
     private final Ledger ledger;
     private final Map<Integer, Member> members = new TreeMap<>();
     private final FirmLanes lanes = new FirmLanes() {
+        @Override
+        public EntryTable table() {
+            return new EntryTable(1, PagedRows.Overflow.NONE);
+        }
+
         @Override
         public List<LaneId> lanes() {
             return List.copyOf(day.lanes.keySet());

@@ -16,6 +16,7 @@ import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.close.Cut;
@@ -36,6 +37,7 @@ import gavel.protocol.market.Product;
 import gavel.protocol.market.Ties;
 import gavel.protocol.opening.Opened;
 import gavel.protocol.quorum.Certificate;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
 import gavel.wire.Wire;
 import java.time.Duration;
@@ -106,6 +108,11 @@ final class Tallies {
 
     /** Until it is complete, the batch may have another stamp than its final one. */
     private record OneBatch(CheckedBatch batch, BooleanSupplier isComplete, LongSupplier errorNs) implements FirmLanes {
+        @Override
+        public EntryTable table() {
+            return new EntryTable(1, PagedRows.Overflow.NONE);
+        }
+
         @Override
         public List<LaneId> lanes() {
             return List.of(LANE);

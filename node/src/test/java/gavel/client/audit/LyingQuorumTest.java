@@ -282,7 +282,7 @@ class LyingQuorumTest extends OnExportedDays {
                 .collect(Collectors.groupingBy(batch -> batch.batch().header().lane()))
                 .forEach((id, own) -> amounts.put(id, open(id, own)));
         change.accept(amounts.get(lane.id()));
-        Standings standings = Standings.of(new Register(2, 1).add(batches), auction, 0);
+        Standings standings = Standings.of(new Register(2, auction.rules(), 1).add(batches), auction, 0);
         Revealed rows =
                 OpenedCut.of(standings, new Opened(amounts, new long[0]), 1).reveal(PerLot.NOTHING);
         export.write(

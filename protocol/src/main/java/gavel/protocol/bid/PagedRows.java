@@ -1,12 +1,11 @@
 package gavel.protocol.bid;
 
 import gavel.wire.Digest;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Millions of rows of a few longs each, in pages that leave the heap when it is full. Reads may run beside each other and beside {@link #moveOut}, but nothing beside a write. */
+/** Millions of rows of a few longs each, in pages that leave the heap when it is full. One thread at a time may write, grow or {@link #moveOut move} them. Any other may meanwhile read what was written before it was told of it. */
 public final class PagedRows {
     /** Counts what tables take of the heap, and has room for the pages that do not fit. For any thread. */
     public interface Overflow {
@@ -34,18 +33,18 @@ public final class PagedRows {
         }
     }
 
+    /**
+     * @param slab null once it is in the overflow. An array is several times as quick as a buffer
+     * @param start where it begins there
+     */
+    private record Page(long @Nullable [] slab, int start, LongBuffer words) {}
+
     private static final int PAGE_BITS = 10;
-    private static final VarHandle PAGE = MethodHandles.arrayElementVarHandle(LongBuffer[].class);
 
     private final int columns;
     private final Overflow overflow;
     private final Slabs slabs;
-    private LongBuffer[] pages = {};
-
-    /** By page, while it is on the heap: its slab, and where it begins there. An array is several times as quick as a buffer. */
-    private long[][] slabOf = {};
-
-    private int[] startOf = {};
+    private volatile Page[] pages = {};
     private int pageCount;
 
     /** The pages before this one are in the overflow. */
@@ -66,17 +65,36 @@ public final class PagedRows {
     }
 
     public long get(int row, int column) {
-        long[] slab = slabOf[row >> PAGE_BITS];
-        return slab == null ? pageOf(row).get(offset(row) + column) : slab[start(row) + column];
+        Page page = pages[row >> PAGE_BITS];
+        int at = page.start + offset(row) + column;
+        return page.slab == null ? page.words.get(at) : page.slab[at];
+    }
+
+    /** 0 for any row that it does not have. Only for the thread that writes. */
+    public long getOrZero(int row, int column) {
+        return row >>> PAGE_BITS < pageCount ? get(row, column) : 0;
     }
 
     public void set(int row, int column, long value) {
-        long[] slab = slabOf[row >> PAGE_BITS];
-        if (slab == null) {
-            pageOf(row).put(offset(row) + column, value);
+        Page page = pages[row >> PAGE_BITS];
+        int at = page.start + offset(row) + column;
+        if (page.slab == null) {
+            page.words.put(at, value);
         } else {
-            slab[start(row) + column] = value;
+            page.slab[at] = value;
         }
+    }
+
+    /** Takes a column as two numbers, so column c has the halves 2c and 2c + 1. One that was never set is -1, in any row. */
+    public int number(int row, int half) {
+        return (int) (getOrZero(row, half >> 1) >>> (half & 1) * Integer.SIZE) - 1;
+    }
+
+    /** It grows as far as it has to. */
+    public void setNumber(int row, int half, int number) {
+        growTo(row);
+        int shift = (half & 1) * Integer.SIZE;
+        set(row, half >> 1, (get(row, half >> 1) & ~(0xFFFF_FFFFL << shift)) | (number + 1L) << shift);
     }
 
     /** Moves up to so many of the oldest pages off the heap, and returns how many it did. */
@@ -84,12 +102,11 @@ public final class PagedRows {
     public int moveOut(int most) {
         int moved = 0;
         for (; moved < most && firstOnHeap < pageCount; moved++) {
-            LongBuffer page = pages[firstOnHeap];
-            slabOf[firstOnHeap] = null;
-            PAGE.setRelease(
-                    pages, firstOnHeap++, overflow.allocate(page.capacity()).put(page));
-            if (firstOnHeap == pageCount || pages[firstOnHeap].array() != page.array()) {
-                slabs.free(page.array());
+            LongBuffer words = pages[firstOnHeap].words;
+            pages[firstOnHeap++] =
+                    new Page(null, 0, overflow.allocate(words.capacity()).put(words));
+            if (firstOnHeap == pageCount || pages[firstOnHeap].slab != words.array()) {
+                slabs.free(words.array());
             }
         }
         return moved;
@@ -97,34 +114,26 @@ public final class PagedRows {
 
     /** A row's first four columns. */
     Digest digest(int row) {
-        return new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3));
+        Page page = pages[row >> PAGE_BITS];
+        int at = page.start + offset(row);
+        return page.slab == null
+                ? new Digest(get(row, 0), get(row, 1), get(row, 2), get(row, 3))
+                : new Digest(page.slab[at], page.slab[at + 1], page.slab[at + 2], page.slab[at + 3]);
     }
 
     private void addPage() {
         if (pageCount == pages.length) {
             pages = Arrays.copyOf(pages, 2 * pageCount + 1);
-            slabOf = Arrays.copyOf(slabOf, pages.length);
-            startOf = Arrays.copyOf(startOf, pages.length);
         }
         int toMove = overflow.pagesToMove();
         if (toMove > 0 && firstOnHeap == pageCount) {
-            pages[pageCount++] = overflow.allocate(columns << PAGE_BITS);
+            pages[pageCount++] = new Page(null, 0, overflow.allocate(columns << PAGE_BITS));
             firstOnHeap++;
             return;
         }
-        LongBuffer page = slabs.take(columns << PAGE_BITS);
-        slabOf[pageCount] = page.array();
-        startOf[pageCount] = page.arrayOffset();
-        pages[pageCount++] = page;
+        LongBuffer words = slabs.take(columns << PAGE_BITS);
+        pages[pageCount++] = new Page(words.array(), words.arrayOffset(), words);
         moveOut(toMove);
-    }
-
-    private LongBuffer pageOf(int row) {
-        return (LongBuffer) PAGE.getAcquire(pages, row >> PAGE_BITS);
-    }
-
-    private int start(int row) {
-        return startOf[row >> PAGE_BITS] + offset(row);
     }
 
     private int offset(int row) {

@@ -23,6 +23,11 @@ public record Precedence(long revision, long tag, boolean withdrawal, Digest slo
         return new Precedence(revision, tag, false, Digest.ZERO);
     }
 
+    /** Whether the first revision and tag make a greater {@link #date} than the second. */
+    public static boolean isLater(long revision, long tag, long otherRevision, long otherTag) {
+        return revision != otherRevision ? revision > otherRevision : Long.compareUnsigned(tag, otherTag) < 0;
+    }
+
     /** One of its first {@link #DIGITS} digits. Where those of two entries differ, the first difference gives their order. */
     public int digit(int place) {
         return switch (place) {

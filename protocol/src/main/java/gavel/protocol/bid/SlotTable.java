@@ -32,7 +32,7 @@ public final class SlotTable {
     public SlotTable(int columns, long salt, Overflow overflow) {
 
         this.salt = salt;
-        this.lastColumn = SLOT_WORDS + columns - 1;
+        this.lastColumn = columns - 1;
         this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
         this.cells = new Cells(overflow);
     }
@@ -48,42 +48,44 @@ public final class SlotTable {
 
     /** The slot's number. It equals the earlier {@link #size()} if the slot is new, and then its columns are 0. */
     public int add(Digest slot) {
-        return add(slot, size);
+        return add(slot, hash(slot, salt));
     }
 
-    /** The same for a caller that does the numbering. A new slot gets {@code number}, which must be unused. */
-    public int add(Digest slot, int number) {
-        int hash = hash(slot, salt);
-        int known = find(slot, hash);
-        if (known != ABSENT) {
-            return known;
+    /** The same for up to {@link Cells#AT_ONCE} slots, which costs far less than one by one. */
+    public int[] addAll(Digest[] slots) {
+        int[] hashes = new int[slots.length];
+        for (int i = 0; i < slots.length; i++) {
+            hashes[i] = hash(slots[i], salt);
         }
-        size++;
-        rows.growTo(number);
-        rows.set(number, 0, slot.w0());
-        rows.set(number, 1, slot.w1());
-        rows.set(number, 2, slot.w2());
-        rows.set(number, 3, slot.w3());
-        cells.add(hash, number);
-        return number;
+        int[] numbers = likely(hashes);
+        for (int i = 0; i < slots.length; i++) {
+            if (numbers[i] == ABSENT || !slot(numbers[i]).equals(slots[i])) {
+                numbers[i] = add(slots[i], hashes[i]);
+            }
+        }
+        return numbers;
+    }
+
+    /** Gives the slot a further number, which no search finds. */
+    public int addUnlisted(Digest slot) {
+        rows.growTo(size);
+        rows.set(size, 0, slot.w0());
+        rows.set(size, 1, slot.w1());
+        rows.set(size, 2, slot.w2());
+        rows.set(size, 3, slot.w3());
+        return size++;
     }
 
     /** See {@link Cells#prefetch}. It also fetches the rows of those that it has. */
     public void prefetch(int from, int to, IntFunction<Digest> slots) {
-        int[] hashes = hashes(from, to, slots, salt);
-        cells.prefetch(hashes);
-        int[] numbers = new int[hashes.length];
-        for (int i = 0; i < hashes.length; i++) {
-            numbers[i] = cells.find(hashes[i], _ -> true);
-        }
-        prefetch(numbers);
+        var _ = likely(hashes(from, to, slots, salt));
     }
 
-    /** The rows with these numbers, of which some may be {@link #ABSENT}. */
-    public void prefetch(int[] numbers) {
+    /** The rows with these numbers, of which some may be {@link #ABSENT}, as far as this column. */
+    public void prefetch(int[] numbers, int from, int to, int column) {
         long sum = 0;
-        for (int number : numbers) {
-            sum += number == ABSENT ? 0 : rows.get(number, 0) + rows.get(number, lastColumn);
+        for (int at = from; at < to; at++) {
+            sum += numbers[at] == ABSENT ? 0 : rows.get(numbers[at], 0) + get(numbers[at], column);
         }
         prefetched = sum;
     }
@@ -103,6 +105,26 @@ public final class SlotTable {
 
     public void set(int number, int column, long value) {
         rows.set(number, SLOT_WORDS + column, value);
+    }
+
+    private int add(Digest slot, int hash) {
+        int known = find(slot, hash);
+        if (known != ABSENT) {
+            return known;
+        }
+        cells.add(hash, size);
+        return addUnlisted(slot);
+    }
+
+    /** The first number with each hash. It brings their cells and their rows into the cache. */
+    private int[] likely(int[] hashes) {
+        cells.prefetch(hashes);
+        int[] numbers = new int[hashes.length];
+        for (int i = 0; i < hashes.length; i++) {
+            numbers[i] = cells.find(hashes[i], _ -> true);
+        }
+        prefetch(numbers, 0, numbers.length, lastColumn);
+        return numbers;
     }
 
     private int find(Digest slot, int hash) {

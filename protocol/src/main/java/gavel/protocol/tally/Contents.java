@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.table.IntSort;
 import java.util.List;
 
 /** What one shard's slots hid, and the rank that this gives a bid in a tie. Immutable. */

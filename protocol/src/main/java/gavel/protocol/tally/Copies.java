@@ -1,39 +1,33 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.StampedBatch;
+import gavel.protocol.table.EntryTable;
+import gavel.protocol.table.IntSort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The copy at which each slot counts: its earliest whose signature verifies, or else its earliest. That is a minimum,
- * so copies may come in any order, and again with an earlier stamp, and nothing ever has to be undone.
+ * The copy at which each slot counts: its earliest whose signature verifies, or else its earliest. Stamps are kept by batch, and
+ * copies are not compared until the cut is {@linkplain #settle whole}, so the cut may change any stamp.
  */
 final class Copies {
-    /** How many of the table's columns this takes, from the first. */
-    static final int COLUMNS = 3;
-
+    // A batch's words.
     private static final int STAMP = 0;
-    private static final int BATCH_AND_INDEX = 1;
-    private static final int LANE_AND_PLACE = 2;
-    private static final long NOT_SEEN = Long.MAX_VALUE;
+    private static final int NUMBER = 1;
+    private static final int LANE_AND_FIRST = 2;
+    private static final int WORDS = 3;
 
-    /** A copy as the columns have it. */
+    /** A position, with its batch's stamp. */
     record Copy(long stampNs, long batchAndIndex, long laneAndPlace) {
-        Copy(StampedBatch batch, int lane, int index) {
-            this(
-                    batch.stampNs(),
-                    (long) batch.header().number() << Integer.SIZE | index,
-                    (long) lane << Integer.SIZE | (batch.header().first() + index));
-        }
-
         int lane() {
             return (int) (laneAndPlace >>> Integer.SIZE);
         }
@@ -52,47 +46,38 @@ final class Copies {
         }
     }
 
-    private final SlotTable table;
+    private final EntryTable table;
     private final List<LaneId> lanes = new ArrayList<>();
     private final Map<LaneId, Integer> laneNumbers = new HashMap<>();
 
-    /** By lane and batch number. */
-    private final List<long[]> stampsSeenNs = new ArrayList<>();
+    /** By serial number. */
+    private long[] batches = {};
 
-    private final BitSet unverified = new BitSet();
+    private final BitSet slots = new BitSet();
+    private final BitSet verified = new BitSet();
 
-    /** The earliest copy with a bad signature, of the few slots that also have a good one. */
-    private final Map<Integer, Copy> spoiled = new HashMap<>();
+    /** The rows that are not their slots' first. */
+    private final BitSet laterRows = new BitSet();
 
-    Copies(SlotTable table) {
+    /** The slots that count at such a row, and by slot that row. */
+    private final BitSet moved = new BitSet();
+
+    private int[] movedTo = {};
+
+    Copies(EntryTable table) {
         this.table = table;
     }
 
-    /** Notes a batch, and says whether it is new or has an earlier stamp than before. */
-    boolean see(StampedBatch batch) {
-        int lane = number(batch.header().lane());
-        int number = batch.header().number();
-        long[] seenNs = stampsSeenNs.get(lane);
-        if (number >= seenNs.length) {
-            int known = seenNs.length;
-            seenNs = Arrays.copyOf(seenNs, 2 * number + 1);
-            Arrays.fill(seenNs, known, seenNs.length, NOT_SEEN);
-            stampsSeenNs.set(lane, seenNs);
-        }
-        if (batch.stampNs() > seenNs[number]) {
-            throw new IllegalStateException("the stamp of batch " + batch.rank(0) + " has become a later one");
-        }
-        boolean earlier = batch.stampNs() < seenNs[number];
-        seenNs[number] = batch.stampNs();
-        return earlier;
-    }
-
-    int number(LaneId lane) {
-        return laneNumbers.computeIfAbsent(lane, _ -> {
-            lanes.add(lane);
-            stampsSeenNs.add(new long[0]);
-            return lanes.size() - 1;
-        });
+    /** Notes a batch's stamp, and says whether the batch is new. */
+    boolean see(int serial, StampedBatch batch) {
+        BatchHeader header = batch.header();
+        int at = serial * WORDS;
+        batches = at < batches.length ? batches : Arrays.copyOf(batches, 2 * at + WORDS);
+        boolean isNew = batches[at + NUMBER] == 0;
+        batches[at + STAMP] = batch.stampNs();
+        batches[at + NUMBER] = (long) header.number() << Integer.SIZE;
+        batches[at + LANE_AND_FIRST] = (long) number(header.lane()) << Integer.SIZE | header.first();
+        return isNew;
     }
 
     /** By number. */
@@ -100,40 +85,53 @@ final class Copies {
         return lanes;
     }
 
-    void addFirst(int slot, Copy copy, boolean verified) {
-        set(slot, copy);
-        if (!verified) {
-            unverified.set(slot);
+    /** Takes each row once, and says whether it is the first to verify its slot. */
+    boolean add(int row, int slot) {
+        (row == slot ? slots : laterRows).set(row);
+        boolean isFirst = table.isWellSigned(row) && !verified.get(slot);
+        if (isFirst) {
+            verified.set(slot);
         }
+        return isFirst;
     }
 
-    void addAnother(int slot, Copy copy, boolean verified) {
-        if (verified != unverified.get(slot)) {
-            set(slot, earlier(get(slot), copy));
-        } else if (verified) {
-            spoiled.put(slot, get(slot));
-            unverified.clear(slot);
-            set(slot, copy);
-        } else {
-            spoiled.merge(slot, copy, this::earlier);
-        }
+    /**
+     * Call it after the last row and stamp.
+     *
+     * @param hasAccount by a key's number. The signature of any other key verifies nothing
+     */
+    void settle(IntPredicate hasAccount) {
+        movedTo = new int[laterRows.isEmpty() ? 0 : slots.length()];
+        laterRows.stream().forEach(row -> {
+            int slot = table.original(row);
+            int best = row(slot);
+            boolean bySignature =
+                    table.isWellSigned(row) != table.isWellSigned(best) && hasAccount.test(table.key(row));
+            if (bySignature ? table.isWellSigned(row) : isBefore(at(row), at(best))) {
+                moved.set(slot);
+                movedTo[slot] = row;
+            }
+        });
     }
 
-    /** Moves a slot to its earliest copy of all, because its key turns out to be no bidder's. */
-    void disregardSignatures(int slot) {
-        Copy other = spoiled.get(slot);
-        if (other != null) {
-            set(slot, earlier(get(slot), other));
-        }
+    boolean has(int slot) {
+        return slots.get(slot);
+    }
+
+    /** Every slot's number is below this. */
+    int numbers() {
+        return slots.length();
     }
 
     boolean isVerified(int slot) {
-        return !unverified.get(slot);
+        return verified.get(slot);
     }
 
     /** The slots with no copy whose signature verifies. */
     IntStream unverified() {
-        return unverified.stream();
+        BitSet rest = (BitSet) slots.clone();
+        rest.andNot(verified);
+        return rest.stream();
     }
 
     Rank rank(int slot, int shard) {
@@ -142,18 +140,21 @@ final class Copies {
     }
 
     boolean ranksBefore(int slot, int other) {
-        long stampNs = table.get(slot, STAMP);
-        long otherNs = table.get(other, STAMP);
-        return stampNs != otherNs ? stampNs < otherNs : isBefore(get(slot), get(other));
+        return isBefore(get(slot), get(other));
     }
 
     /** Puts a range of slots in rank order. */
-    void sort(int[] slots, int from, int to) {
-        long[] stampsNs = new long[to - from];
-        // Each comparison would otherwise wait for the memory in turn.
-        Arrays.setAll(stampsNs, at -> table.get(slots[from + at], STAMP));
-        int[] filed = Arrays.copyOfRange(slots, from, to);
-        int[] order = IntStream.range(0, filed.length).toArray();
+    void sort(int[] some, int from, int to) {
+        int[] filed = Arrays.copyOfRange(some, from, to);
+        int[] order = new int[filed.length];
+        long[] stampsNs = new long[filed.length];
+        // Each comparison would otherwise wait for the memory in turn. So would one longer loop.
+        table.prefetch(filed, 0, filed.length);
+        Arrays.setAll(order, at -> table.batch(row(filed[at])));
+        for (int at = 0; at < filed.length; at++) {
+            stampsNs[at] = batches[order[at] * WORDS + STAMP];
+            order[at] = at;
+        }
         IntSort.sort(
                 order,
                 0,
@@ -162,12 +163,23 @@ final class Copies {
                         ? stampsNs[one] < stampsNs[other]
                         : ranksBefore(filed[one], filed[other]));
         for (int at = 0; at < order.length; at++) {
-            slots[from + at] = filed[order[at]];
+            some[from + at] = filed[order[at]];
         }
     }
 
-    private Copy earlier(Copy one, Copy other) {
-        return isBefore(one, other) ? one : other;
+    Copy get(int slot) {
+        return at(row(slot));
+    }
+
+    /** The row at which the slot counts. */
+    int row(int slot) {
+        return moved.get(slot) ? movedTo[slot] : slot;
+    }
+
+    private Copy at(int row) {
+        int at = table.batch(row) * WORDS;
+        int index = table.index(row);
+        return new Copy(batches[at + STAMP], batches[at + NUMBER] + index, batches[at + LANE_AND_FIRST] + index);
     }
 
     private boolean isBefore(Copy one, Copy other) {
@@ -179,13 +191,10 @@ final class Copies {
                 : one.batchAndIndex < other.batchAndIndex;
     }
 
-    Copy get(int slot) {
-        return new Copy(table.get(slot, STAMP), table.get(slot, BATCH_AND_INDEX), table.get(slot, LANE_AND_PLACE));
-    }
-
-    private void set(int slot, Copy copy) {
-        table.set(slot, STAMP, copy.stampNs);
-        table.set(slot, BATCH_AND_INDEX, copy.batchAndIndex);
-        table.set(slot, LANE_AND_PLACE, copy.laneAndPlace);
+    private int number(LaneId lane) {
+        return laneNumbers.computeIfAbsent(lane, _ -> {
+            lanes.add(lane);
+            return lanes.size() - 1;
+        });
     }
 }

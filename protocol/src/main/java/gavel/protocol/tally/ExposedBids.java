@@ -22,7 +22,6 @@ public final class ExposedBids {
 
     ExposedBids(HashedPages run, Contents contents, int groups) {
         Standings standings = contents.standings;
-        Register register = standings.register();
         int first = run.paging.firstRow(run.fromLeaf);
         int[] slots = run.slots(first, run.paging.firstRow(run.toLeaf));
         long[] cents = new long[slots.length];
@@ -31,9 +30,7 @@ public final class ExposedBids {
         int[] keys = new int[slots.length];
         int[] words = new int[groups];
         for (int row = 0; row < slots.length; row++) {
-            keys[row] = register.key(slots[row]);
-        }
-        for (int row = 0; row < slots.length; row++) {
+            keys[row] = run.key(first + row);
             words[keys[row] % groups] += standings.standing(slots[row]) == Standing.FUNDED ? WORDS : 0;
         }
         List<LongBuffer> bids =

@@ -5,8 +5,8 @@ import gavel.wire.Digest;
 import java.util.Arrays;
 
 /**
- * The pages of a run of lots, which lack only their amounts. It keeps each page's hash and where each amount will be,
- * but not the page: that is a tenth of the memory, and encoding a page again costs little.
+ * The pages of a run of lots, which lack only their amounts. It keeps each page's hash, and what the clearing needs of each row,
+ * but not the page: that is a fifth of the memory, and encoding a page again costs little.
  */
 public final class HashedPages {
     /** For a row that does not {@link Standing#counts count}, whose amount is not published under an account's name. */
@@ -26,6 +26,8 @@ public final class HashedPages {
     private final int[] slots;
     private final short[] lanes;
     private final int[] places;
+    private final int[] keys;
+    private final long[] depositsCents;
 
     HashedPages(Paging paging, int fromLot, int toLot) {
         this.paging = paging;
@@ -39,6 +41,8 @@ public final class HashedPages {
         this.slots = new int[paging.firstRow(toLeaf) - fromRow];
         this.lanes = new short[slots.length];
         this.places = new int[slots.length];
+        this.keys = new int[slots.length];
+        this.depositsCents = new long[slots.length];
         PageEncoder encoder = new PageEncoder(paging);
         for (int lot = fromLot; lot < toLot; lot++) {
             hash(lot, encoder);
@@ -51,6 +55,19 @@ public final class HashedPages {
 
     int slot(int row) {
         return slots[row - fromRow];
+    }
+
+    int key(int row) {
+        return keys[row - fromRow];
+    }
+
+    long depositCents(int row) {
+        return depositsCents[row - fromRow];
+    }
+
+    /** Brings these rows into the cache. A lot's lie all over the table. */
+    void prefetch(int from, int to) {
+        paging.standings().register().table().prefetch(slots, from - fromRow, to - fromRow);
     }
 
     /** The leaf whose page has the row of this slot, which is in one of these lots. */
@@ -87,13 +104,12 @@ public final class HashedPages {
         int to = from + paging.rows(lot);
         paging.standings().register().slotsOfLot(lot, slots, from);
         copies.sort(slots, from, to);
-        locate(from, to);
-        if (paging.standings().listing().isConfidential()) {
-            // Its rows are hashed one by one, with their amounts.
-            return;
-        }
         for (int leaf = paging.firstLeaf(lot); leaf < paging.firstLeaf(lot + 1); leaf++) {
-            digests[leaf - fromLeaf] = encoder.digest(this, leaf);
+            // A confidential page's rows are hashed one by one, with their amounts.
+            if (!paging.standings().listing().isConfidential()) {
+                digests[leaf - fromLeaf] = encoder.digest(this, leaf);
+            }
+            locate(paging.firstRow(leaf) - fromRow, paging.firstRow(leaf + 1) - fromRow);
         }
     }
 
@@ -104,6 +120,8 @@ public final class HashedPages {
             Copies.Copy copy = copies.get(slot);
             lanes[at] = standings.standing(slot).counts() ? (short) copy.lane() : NO_LANE;
             places[at] = copy.place();
+            keys[at] = standings.register().key(slot);
+            depositsCents[at] = standings.register().depositCents(slot);
         }
     }
 }

@@ -1,7 +1,6 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.bid.LineRules;
-import gavel.protocol.bid.LotHistory;
 import gavel.protocol.ledger.Auction;
 import gavel.wire.Digest;
 import java.util.Arrays;
@@ -20,10 +19,7 @@ final class LineStandings extends Standings {
     LineStandings(Register cut, Auction auction, int shard) {
         super(cut, auction, shard);
         this.lines = cut.lines();
-        BitSet incomplete = cut.sets().close(this::hasAccount);
-        boolean hasMarks = LotHistory.hasMarks(auction.rules());
-        lines.putInOrder(incomplete, slot -> cut.scopes().isJudgedWithItsLot(slot, hasMarks));
-        cut.scopes().apply(slot -> isWellSigned(slot) && !cut.isRetired(slot) && !incomplete.get(slot), hasMarks);
+        BitSet incomplete = cut.judgeLines(this::hasAccount);
         lines.overridden().forEach(slot -> setIfWellSigned(slot, Standing.WITHDRAWN));
         cut.withdrawals()
                 .forEach(slot -> setIfWellSigned(slot, lines.isOverridden(slot) ? Standing.VOID : Standing.APPLIED));
@@ -31,7 +27,7 @@ final class LineStandings extends Standings {
         IntStream.range(0, cut.lots()).filter(auction::isWithdrawn).forEach(this::withdraw);
         incomplete.stream().forEach(slot -> setIfWellSigned(slot, Standing.INCOMPLETE));
         accountKeys().forEach(key -> {
-            switch (auction.bidders().status(cut.keyWithNumber(key))) {
+            switch (auction.bidders().status(cut.table().keyWithNumber(key))) {
                 case ADMITTED -> fund(key);
                 case REVOKED -> bar(key, Standing.REVOKED);
                 case SUSPENDED -> bar(key, Standing.SUSPENDED);
@@ -65,9 +61,7 @@ final class LineStandings extends Standings {
     }
 
     private void withdraw(int lot) {
-        int[] slots = new int[register.rows(lot)];
-        register.slotsOfLot(lot, slots, 0);
-        Arrays.stream(slots).forEach(slot -> setIfWellSigned(slot, Standing.LOT_WITHDRAWN));
+        register.slots(lot).forEach(slot -> setIfWellSigned(slot, Standing.LOT_WITHDRAWN));
     }
 
     private void bar(int key, Standing standing) {

@@ -1,15 +1,12 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.bid.Cells;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.LineRules;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.Precedence;
-import gavel.protocol.bid.SlotTable;
-import gavel.wire.Digest;
-import java.util.Arrays;
+import gavel.protocol.table.EntryTable;
+import gavel.protocol.table.IntSort;
+import gavel.protocol.table.Sweeps;
 import java.util.BitSet;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -17,45 +14,48 @@ import java.util.stream.IntStream;
  * Chains the slots of each line as they are filed, the latest on top. Most arrive in order of {@link Precedence}, and only
  * the other lines are sorted after the close. Finding a late slot's place at once would let a sender who files a long line
  * backwards cost the square of its length.
- *
- * <p>The table has only hashes and slots' numbers. A line's 16 bytes are in the register.
  */
-final class Lines implements LineRules.Table {
+public final class Lines implements LineRules.Table {
+    private final EntryTable table;
+    private final IntSort.Order rank;
 
-    private final Register register;
+    /** By line: its last slot. Both of these hold two numbers in a row. */
+    private final PagedRows lasts;
 
-    /** Each line's last slot. */
-    private final Cells cells;
+    /** By slot: the one below it. */
+    private final PagedRows belows;
 
-    /** By slot: the one below it, plus one. */
-    private int[] below = {};
-
+    private final BitSet slots = new BitSet();
     private final BitSet overridden = new BitSet();
 
     /** The slots from which the way down their line is out of order. */
     private final BitSet disordered = new BitSet();
 
-    Lines(Register register, PagedRows.Overflow overflow) {
-        this.register = register;
-        this.cells = new Cells(overflow);
+    private Sweeps sweeps;
+
+    Lines(EntryTable table, IntSort.Order rank, PagedRows.Overflow overflow) {
+        this.table = table;
+        this.rank = rank;
+        this.lasts = new PagedRows(1, overflow);
+        this.belows = new PagedRows(1, overflow);
+        this.sweeps = new Sweeps(table, new int[0]);
     }
 
-    /** Takes each slot once, when a copy's signature has verified: a forgery must override nothing. */
-    void add(int slot, Line line) {
-        int hash = hash(slot, line);
-        int last = last(hash, slot, line);
-        cells.replace(hash, last, slot);
+    /** Takes each well-signed slot once. */
+    void add(int slot) {
+        int last = lastOnLineOf(slot);
+        lasts.setNumber(table.line(slot) / 2, table.line(slot) % 2, slot);
+        slots.set(slot);
         if (last != LineRules.NONE) {
             chain(slot, last);
-            if (disordered.get(last) || overrides(last, slot)) {
+            if (disordered.get(last) || table.overrides(last, slot)) {
                 disordered.set(slot);
             }
         }
     }
 
-    /** See {@link Cells#prefetch}. */
-    void prefetch(int from, int to, IntFunction<Digest> lines) {
-        cells.prefetch(SlotTable.hashes(from, to, lines, register.salt()));
+    boolean has(int slot) {
+        return slots.get(slot);
     }
 
     /**
@@ -88,15 +88,25 @@ final class Lines implements LineRules.Table {
         });
     }
 
-    void sortDownwards(int[] slots) {
-        IntSort.sort(
-                slots,
-                Precedence.DIGITS,
-                (slot, place) -> ~register.precedence(slot).digit(place),
-                this::overrides);
+    /** Call it last. It visits only the lines' tops: what a sweep does further down is found by whoever asks {@link #below}. */
+    void sweep(Sweeps counting) {
+        sweeps = counting;
+        if (!counting.isEmpty()) {
+            BitSet tops = (BitSet) slots.clone();
+            tops.andNot(overridden);
+            tops.stream().filter(counting::ends).forEach(overridden::set);
+        }
     }
 
-    IntStream downFrom(int top) {
+    public void sortDownwards(int[] some) {
+        IntSort.sort(
+                some,
+                Precedence.DIGITS,
+                (slot, place) -> ~table.precedence(slot).digit(place),
+                table::overrides);
+    }
+
+    public IntStream downFrom(int top) {
         return IntStream.iterate(top, slot -> slot != LineRules.NONE, this::below);
     }
 
@@ -104,7 +114,7 @@ final class Lines implements LineRules.Table {
      * Gives the slot another one below it, or none. Never mark one that stands as overridden first: a {@link BitSet} that loses
      * its highest bit scans down to the next.
      */
-    void place(int slot, int next, boolean stands) {
+    public void place(int slot, int next, boolean stands) {
         chain(slot, next);
         overridden.set(slot, !stands);
     }
@@ -113,55 +123,34 @@ final class Lines implements LineRules.Table {
         return overridden.stream();
     }
 
-    boolean isOverridden(int slot) {
+    public boolean isOverridden(int slot) {
         return overridden.get(slot);
     }
 
     @Override
     public int below(int slot) {
-        return slot < below.length ? below[slot] - 1 : LineRules.NONE;
+        int next = belows.number(slot / 2, slot % 2);
+        return next == LineRules.NONE || sweeps.parts(slot, next) ? LineRules.NONE : next;
     }
 
     @Override
     public long depositCents(int slot) {
-        return register.depositCents(slot);
+        return table.depositCents(slot);
     }
 
     @Override
     public boolean ranksBefore(int slot, int other) {
-        return register.ranksBefore(slot, other);
+        return rank.isBefore(slot, other);
     }
 
     private int lastOnLineOf(int slot) {
-        Line line = register.line(slot);
-        return last(hash(slot, line), slot, line);
-    }
-
-    private int hash(int slot, Line line) {
-        return SlotTable.hash(line.of(register.key(slot), register.lot(slot)), register.salt());
-    }
-
-    private int last(int hash, int slot, Line line) {
-        return cells.find(hash, filed -> isOnLine(filed, slot, line));
+        return lasts.number(table.line(slot) / 2, table.line(slot) % 2);
     }
 
     private void chain(int slot, int next) {
-        if (slot >= below.length) {
-            below = Arrays.copyOf(below, 2 * slot + 1);
-        }
-        below[slot] = next + 1;
+        belows.setNumber(slot / 2, slot % 2, next);
         if (next != LineRules.NONE) {
             overridden.set(next);
         }
-    }
-
-    private boolean isOnLine(int filed, int slot, Line line) {
-        return register.key(filed) == register.key(slot)
-                && register.lot(filed) == register.lot(slot)
-                && register.line(filed).equals(line);
-    }
-
-    private boolean overrides(int slot, int other) {
-        return register.precedence(slot).overrides(register.precedence(other));
     }
 }

@@ -57,7 +57,6 @@ public final class OpenedPages {
 
     /** Adds what each key pays for these lots. An account's charge is rounded once for each lot. */
     void charge(long[] centsByKey) {
-        Register register = paging.standings().register();
         int[] wonMw = new int[centsByKey.length];
         for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
             Optional<Money> price = cleared.totals(lot).price();
@@ -66,7 +65,7 @@ public final class OpenedPages {
                 int first = paging.firstRow(paging.firstLeaf(lot));
                 int[] keys = new int[paging.rows(lot)];
                 for (int i = 0; i < keys.length; i++) {
-                    keys[i] = register.key(pages.slot(first + i));
+                    keys[i] = pages.key(first + i);
                     wonMw[keys[i]] += filledMw[first + i - fromRow];
                 }
                 for (int key : keys) {

@@ -22,6 +22,8 @@ final class OpenedRows {
     private final Contents contents;
     private final Standings standings;
     private final Register register;
+    private final HashedPages run;
+    private final int firstRow;
     private final boolean hasVerdicts;
     private final int[] slots;
     private final long[] cents;
@@ -36,6 +38,8 @@ final class OpenedRows {
         this.register = standings.register();
         Listing.Lot lot = standings.listing().lots().get(run.paging.lotOf(fromLeaf));
         int first = run.paging.firstRow(fromLeaf);
+        this.run = run;
+        this.firstRow = first;
         this.hasVerdicts = lot.isDivisible() || standings.hasCreditLimit();
         this.slots = run.slots(first, run.paging.firstRow(toLeaf));
         this.cents = new long[slots.length];
@@ -61,7 +65,7 @@ final class OpenedRows {
         return Arrays.stream(tiedAt(bestCents))
                 .mapToObj(row -> new Offer(
                         register.slot(slots[row]),
-                        standings.name(register.key(slots[row])),
+                        standings.name(run.key(firstRow + row)),
                         new Money(cents[row]),
                         standings.rank(contents.tieSlot(slots[row]))))
                 .findFirst();
@@ -91,7 +95,7 @@ final class OpenedRows {
         BitSet winners = new BitSet();
         for (int row = 0; row < filledMw.length; row++) {
             if (filledMw[row] > 0) {
-                winners.set(standings.account(register.key(slots[row])));
+                winners.set(standings.account(run.key(firstRow + row)));
             }
         }
         return new Bulletin.Report(Varints.pack(winners.stream().asLongStream().toArray()), demand().pack());
@@ -144,7 +148,7 @@ final class OpenedRows {
         if (overLimit.get(slots[row])) {
             return Status.UNFUNDED;
         }
-        long depositCents = standings.hasCreditLimit() ? Long.MAX_VALUE : register.depositCents(slots[row]);
+        long depositCents = standings.hasCreditLimit() ? Long.MAX_VALUE : run.depositCents(firstRow + row);
         long coverCents = delivery.isEmpty() || cents[row] == Amounts.UNOPENABLE
                 ? cents[row]
                 : delivery.get().coverCents(cents[row], mws[row]);
@@ -167,7 +171,7 @@ final class OpenedRows {
 
     /** Only one key of an account has valid bids. */
     private int[] owners(int[] rows) {
-        return Arrays.stream(rows).map(row -> register.key(slots[row])).toArray();
+        return Arrays.stream(rows).map(row -> run.key(firstRow + row)).toArray();
     }
 
     /** A bid for a whole lot counts as one. */

@@ -18,6 +18,8 @@ final class PageEncoder {
     /** No row reaches 256 bytes, whatever its account's name. */
     private static final int MAX_PAGE_BYTES = Page.ROWS * 256;
 
+    private static final int NO_MEMBER = -1;
+
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -38,6 +40,7 @@ final class PageEncoder {
         int lot = paging.lotOf(leaf);
         int first = paging.firstRow(leaf);
         int count = paging.firstRow(leaf + 1) - first;
+        run.prefetch(first, first + count);
         int at = putInt(0, standings.shard());
         at = putInt(at, lot);
         at = putInt(at, leaf - paging.firstLeaf(lot));
@@ -64,30 +67,35 @@ final class PageEncoder {
         int at = putDigest(from, register.slot(slot));
         at = paging.names().write(register.key(slot), bytes, at);
         at = putLong(at, register.depositCents(slot));
-        at = putRank(at, slot);
+        at = putRank(at, slot, NO_MEMBER);
         if (register.sets().isInCompleteSet(slot)) {
-            byte[] set = Wire.encode(new Page.Membership(standings.rank(slot), standings.commit(slot)));
             bytes[at++] = Added.MARK;
-            System.arraycopy(set, 0, bytes, at, set.length);
-            at += set.length;
+            at = putRank(at, register.sets().ranksFrom(slot), register.table().placeInSet(slot));
+            at = putOptional(at, standings.commit(slot));
         }
-        Optional<Digest> replaces = standings.replaces(slot);
-        bytes[at++] = (byte) (replaces.isPresent() ? 1 : 0);
-        if (replaces.isPresent()) {
-            at = putDigest(at, replaces.get());
-        }
+        at = putOptional(at, standings.replaces(slot));
         bytes[at++] = (byte) standings.standing(slot).ordinal();
         return at;
     }
 
-    private int putRank(int from, int slot) {
+    private int putRank(int from, int slot, int member) {
         Copies.Copy copy = register.copies().get(slot);
         LaneId lane = register.copies().lanes().get(copy.lane());
         int at = putLong(from, copy.stampNs());
         at = putInt(at, standings.shard());
         at = putInt(at, lane.owner());
         at = putInt(at, lane.boot());
-        return putLong(at, copy.batchAndIndex());
+        at = putInt(at, copy.batch());
+        if (member != NO_MEMBER) {
+            bytes[at++] = Added.MARK;
+            at = putInt(at, member);
+        }
+        return putInt(at, copy.index());
+    }
+
+    private int putOptional(int at, Optional<Digest> digest) {
+        bytes[at] = (byte) (digest.isPresent() ? 1 : 0);
+        return digest.isPresent() ? putDigest(at + 1, digest.get()) : at + 1;
     }
 
     private int putDigest(int from, Digest digest) {

@@ -1,10 +1,8 @@
 package gavel.protocol.tally;
 
 import gavel.protocol.bid.Commit;
-import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
-import gavel.protocol.bid.Precedence;
-import gavel.protocol.bid.SlotTable;
+import gavel.protocol.table.EntryTable;
 import gavel.wire.Digest;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,84 +18,79 @@ import java.util.stream.IntStream;
  * it is safe from any thread.
  */
 final class Sets {
-    private static final int NONE = -1;
+    private static final int NONE = EntryTable.NONE;
 
-    // A slot's columns, each a pair of ints. A set or a slot is stored as its number plus one.
-    private static final int SET_AND_PREVIOUS = 0;
-    private static final int INDEX_AND_HASH = 1;
+    // A slot's numbers: the member or the commit of its set that was filed before it, and a commit's row in the hashes.
+    private static final int PREVIOUS = 0;
+    private static final int HASH = 1;
 
-    // A set's columns. Its members are a chain back from the last filed, and so are its commits.
-    private static final int LAST_MEMBER_AND_COMMIT = 0;
-    private static final int MEMBERS_AND_FIRST = 1;
+    // A set's numbers. Its members are a chain back from the last filed, and so are its commits.
+    private static final int LAST_MEMBER = 0;
+    private static final int LAST_COMMIT = 1;
+    private static final int MEMBERS_LESS_ONE = 2;
+    private static final int FIRST_MEMBER = 3;
 
-    /** The first column as it was when the set was last checked, or 0. */
-    private static final int CHECKED = 2;
+    /** Its earliest commit when it was last checked. */
+    private static final int TRIED_COMMIT = 4;
 
-    /** Its earliest commit at that check. */
-    private static final int TRIED_COMMIT = 3;
+    /** {@link #NONE} unless it has had a slot since then. */
+    private static final int HAS_GROWN = 5;
 
-    private final Register register;
-    private final SlotTable sets;
+    private static final int SET_COLUMNS = 3;
+
+    private final EntryTable table;
+    private final Copies copies;
+    private final PagedRows sets;
     private final PagedRows bySlot;
 
     /** What each commit says of its members' slots. */
     private final PagedRows hashes;
 
     private int commitCount;
+
     private final BitSet members = new BitSet();
     private final BitSet inCompleteSets = new BitSet();
+
     private final BitSet changedSets = new BitSet();
 
     /** By set: the slot that it ranks from, plus one. Threads fill it as they need it, all with the same values. */
     private int[] latest = {};
 
-    Sets(Register register, long salt, PagedRows.Overflow overflow) {
-        this.register = register;
-        this.sets = new SlotTable(TRIED_COMMIT + 1, salt, overflow);
-        this.bySlot = new PagedRows(INDEX_AND_HASH + 1, overflow);
+    Sets(EntryTable table, Copies copies, PagedRows.Overflow overflow) {
+        this.table = table;
+        this.copies = copies;
+        this.sets = new PagedRows(SET_COLUMNS, overflow);
+        this.bySlot = new PagedRows(1, overflow);
         this.hashes = new PagedRows(Digest.SIZE / Long.BYTES, overflow);
     }
 
     /** Takes each slot once, when a copy's signature has verified. */
-    void addIfMember(int slot, Entries entries, int at) {
-        if (entries.isMember(at)) {
-            int set = number(register.key(slot), entries, at);
-            long last = sets.get(set, LAST_MEMBER_AND_COMMIT);
-            put(slot, pair(set + 1, high(last)), pair(entries.memberIndex(at), 0));
-            sets.set(set, LAST_MEMBER_AND_COMMIT, pair(slot + 1, (int) last));
-            sets.set(set, MEMBERS_AND_FIRST, sets.get(set, MEMBERS_AND_FIRST) + pair(1, 0));
-            members.set(slot);
-        }
+    void addMember(int slot) {
+        int set = chain(slot, LAST_MEMBER);
+        sets.setNumber(set, MEMBERS_LESS_ONE, memberCount(set));
+        members.set(slot);
     }
 
-    void addCommit(int slot, int key, Entries entries, int at) {
-        int set = number(key, entries, at);
-        long last = sets.get(set, LAST_MEMBER_AND_COMMIT);
-        Commit commit = entries.commit(at);
-        put(slot, pair(set + 1, (int) last), pair(commit.count(), commitCount));
-        sets.set(set, LAST_MEMBER_AND_COMMIT, pair(high(last), slot + 1));
-        long[] words = {
-            commit.slots().w0(),
-            commit.slots().w1(),
-            commit.slots().w2(),
-            commit.slots().w3()
-        };
+    void addCommit(int slot, Commit commit) {
+        var _ = chain(slot, LAST_COMMIT);
+        bySlot.setNumber(slot, HASH, commitCount);
         hashes.growTo(commitCount);
-        for (int word = 0; word < words.length; word++) {
-            hashes.set(commitCount, word, words[word]);
-        }
-        commitCount++;
+        hashes.set(commitCount, 0, commit.slots().w0());
+        hashes.set(commitCount, 1, commit.slots().w1());
+        hashes.set(commitCount, 2, commit.slots().w2());
+        hashes.set(commitCount++, 3, commit.slots().w3());
     }
 
     /** Checks each set once, as soon as it may be complete, so that the close finds nearly all of them done. */
     void checkEarly() {
-        changedSets.stream().filter(set -> sets.get(set, CHECKED) == 0).forEach(set -> {
-            int commit = (int) sets.get(set, LAST_MEMBER_AND_COMMIT) - 1;
-            if (commit != NONE
-                    && high(sets.get(set, MEMBERS_AND_FIRST)) >= commit(commit).count()) {
-                check(set);
-            }
-        });
+        changedSets.stream()
+                .filter(set -> sets.number(set, TRIED_COMMIT) == NONE)
+                .forEach(set -> {
+                    int commit = sets.number(set, LAST_COMMIT);
+                    if (commit != NONE && memberCount(set) >= table.placeInSet(commit)) {
+                        check(set);
+                    }
+                });
         changedSets.clear();
     }
 
@@ -107,37 +100,18 @@ final class Sets {
      * @param hasAccount by a key's number. What any other key signs is not well signed, so it completes no set
      */
     BitSet close(IntPredicate hasAccount) {
-        for (int set = 0; set < sets.size(); set++) {
-            if (!hasAccount.test((int) sets.slot(set).w0())) {
+        for (int set = 0; set < table.setCount(); set++) {
+            if (!hasAccount.test(table.keyOfSet(set))) {
                 setComplete(set, new int[0]);
-            } else if (sets.get(set, CHECKED) != sets.get(set, LAST_MEMBER_AND_COMMIT)
-                    || commits(set).count() > 1) {
+            } else if (sets.number(set, HAS_GROWN) != NONE || commits(set).count() > 1) {
                 // The cut's stamps can change which of several commits is the earliest.
                 check(set);
             }
         }
-        latest = new int[sets.size()];
+        latest = new int[table.setCount()];
         BitSet incomplete = (BitSet) members.clone();
         incomplete.andNot(inCompleteSets);
         return incomplete;
-    }
-
-    long tag(int slot) {
-        return members.get(slot) ? sets.slot(setOf(slot)).w2() : Entries.NO_TAG;
-    }
-
-    /** Of any slot. A member's own row is left unread, since it is far from the cache. */
-    Precedence date(int slot) {
-        if (!members.get(slot)) {
-            return new Precedence(register.revision(slot), false, Digest.ZERO);
-        }
-        Digest name = sets.slot(setOf(slot));
-        return new Precedence(name.w1(), name.w2(), false, Digest.ZERO);
-    }
-
-    /** A member's place in its set, and otherwise 0. */
-    int index(int slot) {
-        return members.get(slot) ? high(bySlot.get(slot, INDEX_AND_HASH)) : 0;
     }
 
     boolean isInCompleteSet(int slot) {
@@ -161,21 +135,21 @@ final class Sets {
 
     /** Of a member of a complete set. */
     int commitOf(int member) {
-        return (int) sets.get(setOf(member), TRIED_COMMIT);
+        return sets.number(setOf(member), TRIED_COMMIT);
     }
 
     /** The first member of the set that this well-signed commit completes, if it completes one. */
     OptionalInt firstMember(int commit) {
-        int first = (int) sets.get(setOf(commit), MEMBERS_AND_FIRST) - 1;
+        int first = sets.number(setOf(commit), FIRST_MEMBER);
         return first != NONE && commitOf(first) == commit ? OptionalInt.of(first) : OptionalInt.empty();
     }
 
     private void check(int set) {
-        sets.set(set, CHECKED, sets.get(set, LAST_MEMBER_AND_COMMIT));
+        sets.setNumber(set, HAS_GROWN, NONE);
         earliestCommit(set).ifPresent(commit -> {
-            sets.set(set, TRIED_COMMIT, commit);
+            sets.setNumber(set, TRIED_COMMIT, commit);
             int[] complete = commit(commit)
-                    .members(members(set).toArray(), this::index, register::slot)
+                    .members(members(set).toArray(), table::placeInSet, table::slot)
                     .orElse(new int[0]);
             setComplete(set, complete);
         });
@@ -184,8 +158,7 @@ final class Sets {
     private void setComplete(int set, int[] complete) {
         members(set).forEach(inCompleteSets::clear);
         Arrays.stream(complete).forEach(inCompleteSets::set);
-        int count = high(sets.get(set, MEMBERS_AND_FIRST));
-        sets.set(set, MEMBERS_AND_FIRST, pair(count, complete.length == 0 ? 0 : complete[0] + 1));
+        sets.setNumber(set, FIRST_MEMBER, complete.length == 0 ? NONE : complete[0]);
     }
 
     private OptionalInt earliestCommit(int set) {
@@ -193,50 +166,43 @@ final class Sets {
     }
 
     private int later(int one, int other) {
-        return register.copies().ranksBefore(one, other) ? other : one;
+        return copies.ranksBefore(one, other) ? other : one;
     }
 
     private Commit commit(int slot) {
-        long countAndHash = bySlot.get(slot, INDEX_AND_HASH);
-        int at = (int) countAndHash;
+        int at = bySlot.number(slot, HASH);
         return new Commit(
-                high(countAndHash),
+                table.placeInSet(slot),
                 new Digest(hashes.get(at, 0), hashes.get(at, 1), hashes.get(at, 2), hashes.get(at, 3)));
     }
 
+    private int memberCount(int set) {
+        return sets.number(set, MEMBERS_LESS_ONE) + 1;
+    }
+
     private IntStream members(int set) {
-        return chain(high(sets.get(set, LAST_MEMBER_AND_COMMIT)) - 1);
+        return backFrom(sets.number(set, LAST_MEMBER));
     }
 
     private IntStream commits(int set) {
-        return chain((int) sets.get(set, LAST_MEMBER_AND_COMMIT) - 1);
+        return backFrom(sets.number(set, LAST_COMMIT));
     }
 
-    private IntStream chain(int last) {
-        return IntStream.iterate(last, slot -> slot != NONE, slot -> (int) bySlot.get(slot, SET_AND_PREVIOUS) - 1);
+    private IntStream backFrom(int last) {
+        return IntStream.iterate(last, slot -> slot != NONE, slot -> bySlot.number(slot, PREVIOUS));
     }
 
     private int setOf(int slot) {
-        return high(bySlot.get(slot, SET_AND_PREVIOUS)) - 1;
+        return table.set(slot);
     }
 
-    private int number(int key, Entries entries, int at) {
-        int set = sets.add(new Digest(key, entries.revision(at), entries.tag(at), 0));
+    /** Returns the slot's set. */
+    private int chain(int slot, int last) {
+        int set = setOf(slot);
+        bySlot.setNumber(slot, PREVIOUS, sets.number(set, last));
+        sets.setNumber(set, last, slot);
+        sets.setNumber(set, HAS_GROWN, slot);
         changedSets.set(set);
         return set;
-    }
-
-    private void put(int slot, long setAndPrevious, long indexAndHash) {
-        bySlot.growTo(slot);
-        bySlot.set(slot, SET_AND_PREVIOUS, setAndPrevious);
-        bySlot.set(slot, INDEX_AND_HASH, indexAndHash);
-    }
-
-    private static long pair(int high, int low) {
-        return (long) high << Integer.SIZE | low;
-    }
-
-    private static int high(long pair) {
-        return (int) (pair >>> Integer.SIZE);
     }
 }

@@ -47,15 +47,15 @@ public abstract class Standings {
         this.firstReserve = auction.reserves().getFirst();
         this.shard = shard;
         this.accountsByKey = IntStream.range(0, cut.keyCount())
-                .map(key -> ownerOf(cut.keyWithNumber(key)))
+                .map(key -> ownerOf(cut.table().keyWithNumber(key)))
                 .toArray();
         this.standings = new byte[cut.numbers()];
         Arrays.fill(standings, (byte) Standing.FUNDED.ordinal());
+        cut.copies().settle(this::hasAccount);
         cut.copies().unverified().forEach(slot -> set(slot, Standing.BAD_SIGNATURE));
         for (int key = 0; key < accountsByKey.length; key++) {
             if (accountsByKey[key] == NOBODY) {
                 for (int slot : cut.slotsOfKey(key)) {
-                    cut.copies().disregardSignatures(slot);
                     set(slot, Standing.BAD_SIGNATURE);
                 }
             }
@@ -137,13 +137,13 @@ public abstract class Standings {
     final Rank rank(int slot) {
         Sets sets = register.sets();
         Rank rank = register.copies().rank(sets.ranksFrom(slot), shard);
-        return sets.isInCompleteSet(slot) ? rank.ofMember(sets.index(slot)) : rank;
+        return sets.isInCompleteSet(slot) ? rank.ofMember(register.table().placeInSet(slot)) : rank;
     }
 
     /** The commit that the slot's row stands for too, if it is the first member of a complete set. */
     final Optional<Digest> commit(int slot) {
         Sets sets = register.sets();
-        return sets.isInCompleteSet(slot) && sets.index(slot) == 0
+        return sets.isInCompleteSet(slot) && register.table().placeInSet(slot) == 0
                 ? Optional.of(register.slot(sets.commitOf(slot)))
                 : Optional.empty();
     }

@@ -3,7 +3,7 @@
  * states both. A shard's cut goes through these steps, each as early as it can:
  *
  * <ol>
- *   <li>{@code Register} numbers its slots and groups them by lot during bidding. {@code Copies} ranks each, and
+ *   <li>{@code Register} groups the table's slots by lot during bidding. {@code Copies} ranks each, and
  *       {@code Lines} chains those of one line. {@code Sets} finds which sets are complete.
  *   <li>{@code Standings} judges the funds. The rules that need no amount are here.
  *   <li>{@code Paging} cuts the lots into pages, and {@code HashedPages} sorts and hashes them.

@@ -106,7 +106,8 @@ class FloodCostTest {
         }
 
         static Register filed(String shape, int entries) {
-            return new Register(1, 7).add(flood(Shape.valueOf(shape), entries).batches(WITH_LABELS.auction.id()));
+            return new Register(1, WITH_LABELS.auction.rules(), 7)
+                    .add(flood(Shape.valueOf(shape), entries).batches(WITH_LABELS.auction.id()));
         }
 
         static Standings judged(String shape, int entries) {
@@ -114,7 +115,7 @@ class FloodCostTest {
         }
 
         private static void run(MadeUpDay day, Flood flood, int mw) {
-            Register register = new Register(1, 7);
+            Register register = new Register(1, day.auction.rules(), 7);
             HeadTable heads = new HeadTable(_ -> false, 7, PagedRows.Overflow.NONE);
             for (CheckedBatch batch : flood.batches(day.auction.id())) {
                 register.add(List.of(batch));

@@ -41,7 +41,7 @@ class FloodHeapTest {
 
         public static void main(String[] args) {
             MadeUpDay day = new MadeUpDay(1, 1, new long[] {LINES}, MadeUpDay.Release.V5);
-            Register register = new Register(1, 7).add(flood().batches(day.auction.id()));
+            Register register = new Register(1, day.auction.rules(), 7).add(flood().batches(day.auction.id()));
             fillTheHeap();
 
             Standings standings = Standings.of(register, day.auction, 0);

@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.bid.Precedence;
+import gavel.protocol.table.IntSort;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -257,7 +257,7 @@ final class MadeUpDay {
 
     /** As a validator would, it first files some of the batches one by one, and some of those under later stamps. */
     OpenedCut open(int shard, Shard cut, int parts) {
-        Register register = new Register(auction.listing().lots().size(), 7);
+        Register register = new Register(auction.listing().lots().size(), auction.rules(), 7);
         SplittableRandom random = new SplittableRandom(cut.batches().size());
         for (CheckedBatch checked : cut.batches().subList(0, cut.batches().size() * 3 / 4)) {
             register.add(List.of(checked.stamped(checked.batch().stampNs() + Math.max(0, random.nextInt(-9, 9)))));

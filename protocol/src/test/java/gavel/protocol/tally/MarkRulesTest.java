@@ -2,6 +2,7 @@ package gavel.protocol.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Edition;
 import gavel.protocol.bid.Commit;
 import gavel.wire.Digest;
 import java.io.IOException;
@@ -119,10 +120,9 @@ class MarkRulesTest {
 
     private static String outcome(List<String> entries, boolean hasMarks) {
         Flood flood = flood(entries);
-        Register register = new Register(1, 7).add(flood.batches(Digest.ZERO));
+        Register register = new Register(1, hasMarks ? Edition.V5 : Edition.V4, 7).add(flood.batches(Digest.ZERO));
         Lines lines = register.lines();
-        lines.putInOrder(register.sets().close(_ -> true), _ -> false);
-        register.scopes().apply(_ -> true, hasMarks);
+        var _ = register.judgeLines(_ -> true);
         List<Integer> slots = flood.slots().stream().map(register::find).toList();
         return slots.subList(0, entries.size()).stream()
                 .filter(slot -> !lines.isOverridden(slot) && !register.isWithdrawal(slot))

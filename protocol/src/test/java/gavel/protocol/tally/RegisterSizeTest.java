@@ -68,7 +68,7 @@ class RegisterSizeTest {
         List<Entry> changes =
                 Stream.generate(() -> entry(0, 0, true)).limit(ENTRIES).toList();
         MadeUpDay old = new MadeUpDay(1, 1, new long[] {1}, MadeUpDay.Release.V3);
-        Register register = new Register(1, 7)
+        Register register = new Register(1, old.auction.rules(), 7)
                 .add(old.cut(0, changes, 3, 1_000, random, _ -> {}).batches());
         assertThat(objectsIn(new LeastDeposits(register, register.slotsOfKey(0))))
                 .isLessThan(ENTRIES / 10);
@@ -94,7 +94,7 @@ class RegisterSizeTest {
     }
 
     private Register register(int lots, Stream<Entry> entries) {
-        return new Register(lots, 7)
+        return new Register(lots, DAY.auction.rules(), 7)
                 .add(DAY.cut(0, entries.toList(), 3, 1_000, random, _ -> {}).batches());
     }
 

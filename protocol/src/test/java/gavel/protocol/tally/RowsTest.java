@@ -3,6 +3,7 @@ package gavel.protocol.tally;
 import static gavel.protocol.tally.MadeUpDay.lot;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Edition;
 import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CheckedBatch;
 import gavel.protocol.lane.LaneId;
@@ -35,7 +36,7 @@ class RowsTest {
     void aBatchThatTheCutRestampsRanksByItsNewStamp() {
         CheckedBatch first = alone(bid(4, 50, 50), 1, 20);
         Entry twin = bid(5, 50, 50);
-        Register register = new Register(LOTS, 7).add(List.of(first, alone(twin, 2, 30)));
+        Register register = new Register(LOTS, Edition.NEWEST, 7).add(List.of(first, alone(twin, 2, 30)));
         register.add(List.of(first, alone(twin, 2, 10)));
 
         Opened opened =

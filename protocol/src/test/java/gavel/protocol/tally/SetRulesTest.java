@@ -186,6 +186,7 @@ class SetRulesTest {
 
     @Test
     void aConditionalChangeOverridesAPriceAndLapsesAfterAWithdrawalOrASweep() {
+        day = new MadeUpDay(1, 1, new long[] {200, 1_000}, MadeUpDay.Release.V5);
         Sent change = single(0, 1, 5, 90).havingSeen(morning);
         assertThat(statuses(morning, first, commit(first).sweeping(), change))
                 .containsExactly(WITHDRAWN, WITHDRAWN, WON);

@@ -107,7 +107,7 @@ public final class TallyTiming {
         for (int round = 1; round <= 3; round++) {
             System.out.print("round " + round + ", in ms:");
             long emptyBytes = usedBytes();
-            Register register = new Register(LOTS, random.nextLong());
+            Register register = new Register(LOTS, day.auction.rules(), random.nextLong());
             timed("register", () -> arriving.stream().map(register::add).toList());
             System.out.print(" (" + (usedBytes() - emptyBytes) / BIDS + " bytes an entry)");
             Standings standings = timed("| standings", () -> Standings.of(register, day.auction, 0));

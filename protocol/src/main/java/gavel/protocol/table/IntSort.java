@@ -1,4 +1,4 @@
-package gavel.protocol.tally;
+package gavel.protocol.table;
 
 import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
@@ -7,9 +7,9 @@ import java.util.function.IntBinaryOperator;
  * A merge sort that touches only where its halves overlap, so numbers that are nearly in order take about one comparison
  * each. The JDK sorts no ints by a comparator.
  */
-final class IntSort {
+public final class IntSort {
     @FunctionalInterface
-    interface Order {
+    public interface Order {
         boolean isBefore(int one, int other);
     }
 
@@ -23,7 +23,7 @@ final class IntSort {
      *
      * @param digit by number and place
      */
-    static void sort(int[] values, int places, IntBinaryOperator digit, Order order) {
+    public static void sort(int[] values, int places, IntBinaryOperator digit, Order order) {
         if (values.length > FEW) {
             long[] packed = Arrays.stream(values).asLongStream().toArray();
             byDigits(packed, 0, packed.length, 0, places, digit);
@@ -32,7 +32,7 @@ final class IntSort {
         sort(values, 0, values.length, order);
     }
 
-    static void sort(int[] values, int from, int to, Order order) {
+    public static void sort(int[] values, int from, int to, Order order) {
         sort(values, from, to, order, new int[(to - from) / 2]);
     }
 

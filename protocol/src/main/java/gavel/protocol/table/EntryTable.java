@@ -1,0 +1,386 @@
+package gavel.protocol.table;
+
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.Cells;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.bid.Line;
+import gavel.protocol.bid.PagedRows;
+import gavel.protocol.bid.Precedence;
+import gavel.protocol.bid.Scope;
+import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.BatchHeader;
+import gavel.protocol.lane.CheckedBatch;
+import gavel.protocol.table.FiledBatches.Filed;
+import gavel.wire.Digest;
+import java.util.stream.IntStream;
+
+/**
+ * One auction's entries in one shard. Each position of a filed batch has a <i>row</i>, and each key, line and set has a number
+ * from 0 up. This is the only place where they are looked up, so the rules need nothing but arrays by those numbers.
+ *
+ * <p>A slot goes by its first row, and its later positions are <i>copies</i>. An entry can get its row {@linkplain #addAhead ahead}
+ * of its batch, for a process's own book. Such a row is in no batch and in no key's chain until the slot is filed.
+ *
+ * <p>One thread at a time may add and search. What a filed row says never changes, and any thread that has been handed its batch may
+ * read it meanwhile, with its key's and its set's.
+ */
+public final class EntryTable {
+    /** In place of any number. */
+    public static final int NONE = SlotTable.ABSENT;
+
+    /** In place of a commit's lot. */
+    public static final int NO_LOT = Character.MAX_VALUE + 1;
+
+    // A row's columns, after its slot. What a page needs comes first.
+    private static final int DEPOSIT = 0;
+    private static final int KEY_LOT_AND_FLAGS = 1;
+    private static final int BATCH_AND_INDEX = 2;
+    private static final int REVISION = 3;
+    private static final int LINE_AND_SET = 4;
+    private static final int PREVIOUS_AND_TWIN = 5;
+    private static final int PLACE_IN_SET = 6;
+
+    private static final int FLAG_BITS = 12;
+    private static final int DESCRIBED = 1;
+    private static final int WITHDRAWAL = 1 << 1;
+    private static final int SWEEP = 1 << 2;
+    private static final int PLAIN = 1 << 3;
+    private static final int MEMBER = 1 << 4;
+    private static final int FILED = 1 << 5;
+    private static final int WELL_SIGNED = 1 << 6;
+    private static final int COPY = 1 << 7;
+
+    /** A key's only column: its last filed row, plus one. */
+    private static final int LAST_ROW = 0;
+
+    private static final int[] NO_ROWS = {};
+
+    private final long salt;
+    private final SlotTable rows;
+    private final SlotTable keys;
+    private final SlotTable lines;
+    private final SlotTable sets;
+    private final FiledBatches batches = new FiledBatches();
+    private final PagedRows.Overflow overflow;
+    private boolean isWhole;
+
+    /** @param salt secret from bidders. It changes no outcome */
+    public EntryTable(long salt, PagedRows.Overflow overflow) {
+        this.salt = salt;
+        this.overflow = overflow;
+        this.rows = new SlotTable(PLACE_IN_SET + 1, salt, overflow);
+        this.keys = new SlotTable(LAST_ROW + 1, salt, overflow);
+        this.lines = new SlotTable(0, salt, overflow);
+        this.sets = new SlotTable(0, salt, overflow);
+    }
+
+    /** Files a batch that is certain to be in the cut, unless it is filed already. Batches may come in any order. */
+    public void file(CheckedBatch checked) {
+        BatchHeader header = checked.batch().header();
+        if (!batches.has(header)) {
+            for (int from = 0; from < header.count(); from += Cells.AT_ONCE) {
+                file(checked, from, Math.min(header.count(), from + Cells.AT_ONCE));
+            }
+        }
+    }
+
+    /** Files the next few entries of such a batch. Each kind of search has a loop of its own, so that its waits for memory overlap. */
+    public void file(CheckedBatch checked, int from, int to) {
+        requireOpen();
+        Filed batch = from == 0
+                ? begin(checked.batch().header())
+                : batches.get(checked.batch().header());
+        Entries entries = checked.batch().entries();
+        byte[] slots = checked.slots();
+        Digest[] itsSlots = new Digest[to - from];
+        Digest[] names = new Digest[to - from];
+        for (int i = 0; i < names.length; i++) {
+            itsSlots[i] = Digest.read(slots, (from + i) * Digest.SIZE);
+            names[i] = SlotTable.words(entries.key(from + i));
+        }
+        int[] itsKeys = keys.addAll(names);
+        for (int i = 0; i < names.length; i++) {
+            names[i] = lineName(itsKeys[i], itsSlots[i], entries, from + i);
+        }
+        int[] itsLines = lines.addAll(names);
+        int[] firsts = rows.addAll(itsSlots);
+        for (int i = 0; i < names.length; i++) {
+            int row = has(firsts[i], FILED) ? rows.addUnlisted(itsSlots[i]) : firsts[i];
+            describe(row, itsKeys[i], itsLines[i], entries, from + i);
+            place(row, firsts[i], batch, from + i, checked.wellSigned().get(from + i));
+        }
+    }
+
+    /** The row of a well-signed entry's slot, which it gets now if it has none. */
+    public int addAhead(Digest slot, Entries entries, int index) {
+        requireOpen();
+        int row = rows.add(slot);
+        if (!has(row, DESCRIBED)) {
+            int key = addKey(entries.key(index));
+            describe(row, key, lines.add(lineName(key, slot, entries, index)), entries, index);
+        }
+        return row;
+    }
+
+    /** The key's number, which it gets now if it has none. */
+    public int addKey(VerifyingKey key) {
+        requireOpen();
+        return keys.add(SlotTable.words(key));
+    }
+
+    /** It has the whole cut. Nothing is added any more, so any thread may search. */
+    public void close() {
+        isWhole = true;
+    }
+
+    public boolean isClosed() {
+        return isWhole;
+    }
+
+    public long salt() {
+        return salt;
+    }
+
+    /** The slot's first row, filed or not, or {@link #NONE}. */
+    public int find(Digest slot) {
+        return rows.find(slot);
+    }
+
+    /** The first row at which the slot was filed with a good signature, or {@link #NONE}. */
+    public int findWellSigned(Digest slot) {
+        int row = rows.find(slot);
+        return row == NONE ? NONE : low(rows.get(row, PREVIOUS_AND_TWIN));
+    }
+
+    public int findKey(VerifyingKey key) {
+        return keys.find(SlotTable.words(key));
+    }
+
+    public int findLine(int key, Digest slot, Entries entries, int index) {
+        return lines.find(lineName(key, slot, entries, index));
+    }
+
+    public int findSet(int key, long revision, long tag) {
+        return sets.find(new Digest(key, revision, tag, 0));
+    }
+
+    public int keyCount() {
+        return keys.size();
+    }
+
+    public int setCount() {
+        return sets.size();
+    }
+
+    /** The key's filed rows, the latest first. To begin is a search. */
+    public IntStream rowsOfKey(int key) {
+        return IntStream.iterate(
+                (int) keys.get(key, LAST_ROW) - 1, row -> row != NONE, row -> high(rows.get(row, PREVIOUS_AND_TWIN)));
+    }
+
+    /** The rows of a filed batch's entries, by index. Never change them. */
+    public int[] rows(BatchHeader header) {
+        return header.count() == 0 ? NO_ROWS : batches.get(header).rows();
+    }
+
+    /** Brings what a page needs of these rows into the cache. See {@link Cells#prefetch}. */
+    public void prefetch(int[] some, int from, int to) {
+        rows.prefetch(some, from, to, BATCH_AND_INDEX);
+    }
+
+    public Digest slot(int row) {
+        return rows.slot(row);
+    }
+
+    public int key(int row) {
+        return (int) (rows.get(row, KEY_LOT_AND_FLAGS) >>> Integer.SIZE);
+    }
+
+    /** Or {@link #NO_LOT}. */
+    public int lot(int row) {
+        return (int) rows.get(row, KEY_LOT_AND_FLAGS) >>> FLAG_BITS;
+    }
+
+    /** Its number. A commit's means nothing. */
+    public int line(int row) {
+        return high(rows.get(row, LINE_AND_SET));
+    }
+
+    /** The number of a member's or a commit's set, and otherwise {@link #NONE}. */
+    public int set(int row) {
+        return low(rows.get(row, LINE_AND_SET));
+    }
+
+    /** A member's index, a commit's count of members, and otherwise 0. */
+    public int placeInSet(int row) {
+        return (int) rows.get(row, PLACE_IN_SET);
+    }
+
+    public long depositCents(int row) {
+        return rows.get(row, DEPOSIT);
+    }
+
+    public long revision(int row) {
+        return rows.get(row, REVISION);
+    }
+
+    public long tag(int row) {
+        int set = set(row);
+        return set == NONE ? Entries.NO_TAG : sets.slot(set).w2();
+    }
+
+    public boolean isWithdrawal(int row) {
+        return has(row, WITHDRAWAL);
+    }
+
+    public boolean isSweep(int row) {
+        return has(row, SWEEP);
+    }
+
+    public boolean isPlain(int row) {
+        return has(row, PLAIN);
+    }
+
+    public boolean isMember(int row) {
+        return has(row, MEMBER);
+    }
+
+    public boolean isCommit(int row) {
+        return lot(row) == NO_LOT;
+    }
+
+    public boolean isFiled(int row) {
+        return has(row, FILED);
+    }
+
+    /** Of the entry at this very position. */
+    public boolean isWellSigned(int row) {
+        return has(row, WELL_SIGNED);
+    }
+
+    /** The first row of a filed row's slot. */
+    public int original(int row) {
+        return has(row, COPY) ? low(rows.get(row, PREVIOUS_AND_TWIN)) : row;
+    }
+
+    /** The serial number of a filed row's batch. Those with entries are numbered from 0 as they are filed. */
+    public int batch(int row) {
+        return high(rows.get(row, BATCH_AND_INDEX));
+    }
+
+    public BatchHeader header(int row) {
+        return batches.get(batch(row)).header();
+    }
+
+    /** Its place in that batch. */
+    public int index(int row) {
+        return low(rows.get(row, BATCH_AND_INDEX));
+    }
+
+    public Precedence precedence(int row) {
+        return new Precedence(revision(row), tag(row), isWithdrawal(row), slot(row));
+    }
+
+    /** See {@link Precedence#date}. */
+    public Precedence date(int row) {
+        return new Precedence(revision(row), tag(row), false, Digest.ZERO);
+    }
+
+    /** By their {@link Precedence}. */
+    public boolean overrides(int row, int other) {
+        long revision = revision(row);
+        long otherRevision = revision(other);
+        return revision != otherRevision
+                ? revision > otherRevision
+                : precedence(row).overrides(precedence(other));
+    }
+
+    public VerifyingKey keyWithNumber(int key) {
+        Digest words = keys.slot(key);
+        return new VerifyingKey(words.w0(), words.w1(), words.w2(), words.w3());
+    }
+
+    public Line lineWithNumber(int line) {
+        return Line.startOf(lines.slot(line));
+    }
+
+    public int keyOfLine(int line) {
+        return (int) lines.slot(line).w2();
+    }
+
+    public int lotOfLine(int line) {
+        return (int) lines.slot(line).w3();
+    }
+
+    public int keyOfSet(int set) {
+        return (int) sets.slot(set).w0();
+    }
+
+    private Filed begin(BatchHeader header) {
+        overflow.count((long) header.count() * Integer.BYTES);
+        return batches.add(header);
+    }
+
+    private void describe(int row, int key, int line, Entries entries, int index) {
+        long revision = entries.revision(index);
+        long tag = entries.tag(index);
+        int lot = lot(entries, index);
+        int flags = DESCRIBED
+                | (entries.isWithdrawal(index) ? WITHDRAWAL : 0)
+                | (entries.scope(index).equals(Scope.SWEEP) ? SWEEP : 0)
+                | (entries.isPlain(index) ? PLAIN : 0)
+                | (tag != Entries.NO_TAG && lot != NO_LOT ? MEMBER : 0);
+        int set = tag == Entries.NO_TAG ? NONE : sets.add(new Digest(key, revision, tag, 0));
+        rows.set(row, DEPOSIT, entries.depositCents(index));
+        rows.set(row, KEY_LOT_AND_FLAGS, (long) key << Integer.SIZE | (long) lot << FLAG_BITS | flags);
+        rows.set(row, REVISION, revision);
+        rows.set(row, LINE_AND_SET, pair(line, set));
+        rows.set(row, PLACE_IN_SET, set == NONE ? 0 : entries.memberIndex(index));
+    }
+
+    /** A copy's twin is its slot's first row, and that one's is the first with a good signature. */
+    private void place(int row, int first, Filed batch, int index, boolean isWellSigned) {
+        int key = key(row);
+        int flags = FILED | (isWellSigned ? WELL_SIGNED : 0) | (row == first ? 0 : COPY);
+        batch.rows()[index] = row;
+        rows.set(row, KEY_LOT_AND_FLAGS, rows.get(row, KEY_LOT_AND_FLAGS) | flags);
+        rows.set(row, BATCH_AND_INDEX, pair(batch.serial(), index));
+        rows.set(row, PREVIOUS_AND_TWIN, pair((int) keys.get(key, LAST_ROW) - 1, row == first ? NONE : first));
+        keys.set(key, LAST_ROW, row + 1L);
+        long ofFirst = rows.get(first, PREVIOUS_AND_TWIN);
+        if (isWellSigned && low(ofFirst) == NONE) {
+            rows.set(first, PREVIOUS_AND_TWIN, pair(high(ofFirst), row));
+        }
+    }
+
+    private void requireOpen() {
+        if (isWhole) {
+            throw new IllegalStateException("the table has the whole cut already");
+        }
+    }
+
+    private boolean has(int row, int flag) {
+        return (rows.get(row, KEY_LOT_AND_FLAGS) & flag) != 0;
+    }
+
+    private static Digest lineName(int key, Digest slot, Entries entries, int index) {
+        return entries.line(index, slot).of(key, lot(entries, index));
+    }
+
+    private static int lot(Entries entries, int index) {
+        return entries.isCommit(index) ? NO_LOT : entries.lot(index);
+    }
+
+    /** Each is stored plus one, so a new row has {@link #NONE} in both. */
+    private static long pair(int high, int low) {
+        return (high + 1L) << Integer.SIZE | (low + 1);
+    }
+
+    private static int high(long pair) {
+        return (int) (pair >>> Integer.SIZE) - 1;
+    }
+
+    private static int low(long pair) {
+        return (int) pair - 1;
+    }
+}
