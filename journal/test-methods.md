@@ -150,7 +150,7 @@ traders' bids. Neither records a stamp, so all the share work for them is left f
 | `revealed.csv` | `lot,slot,account,amount,deposit,stamp_us,order,status,quantity,filled`, verified against the result. `order` sorts bytewise. It is the row's own, and never the rank that an unchanged price keeps. A bid that does not stand is `withdrawn`. A withdrawal is `applied` if it stands, and otherwise `void` |
 | `results.csv` | `validator,lot,seen_us,outcome,slot,account,price,asked,sold`, from each validator that was running at the end |
 | `balances.csv` | `account,free,held,charged` |
-| `reads.csv` | `row,when,sent_us,answered_us,answer,missing`. `when` is `before` or `after`, and `answer` is `quorum` or `too_few`. `missing` counts the rows that had a receipt and have not been shown |
+| `awards.csv` | `account,seen_us,charge,slots`, for each real trader that got its awards. `slots` are the winning bids', with spaces between. In `history.csv`, a real trader's row may have the reason `stood` (it needed no entry), `stopped` (a mistake), `not_sent` or `turned_away`, and a slot of zeros |
 | `faults.csv` | the faults, with the leader named by number |
 | `summary.json` | the verdict, breaches by promise and by kind, the figures, waits for each second, and CPU seconds and peak memory for each process |
 | `logs/` | the validators' logs |
