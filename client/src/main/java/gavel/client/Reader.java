@@ -33,6 +33,7 @@ import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.ProvedLots;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Summary;
+import gavel.protocol.tally.Win;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import java.time.Duration;
@@ -297,6 +298,25 @@ public final class Reader {
                 .proven();
         ResultPractice.whileAwaiting(result, cluster);
         return result;
+    }
+
+    /**
+     * Waits for the result, and gives all that the account has won. It is empty if the validator that was asked no longer has
+     * that at hand. A confidential auction with divisible lots needs {@link #as the account's key}.
+     */
+    public CompletableFuture<Optional<List<Win>>> wins(AuctionInfo auction, String account) {
+        return credential.show(
+                client,
+                Call.get(Urls.wins(auction.id(), account) + WAIT),
+                call -> inquire(
+                                cluster.shardOf(account),
+                                call,
+                                reply -> reply.as(Replies.Wins.class)
+                                        .proved()
+                                        .map(proved -> verified(proved, proved.verify(cluster, auction.id(), account))
+                                                .wins()))
+                        .awaitingResult(auction.closeNs())
+                        .proven());
     }
 
     /** Waits for the result from one validator, also while it is down, until the future is cancelled. */

@@ -11,6 +11,7 @@ import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
+import gavel.protocol.tally.Win;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,27 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
      */
     public record Part(
             Digest slot, Money amount, Optional<Integer> quantity, Optional<Integer> filled, String reference) {}
+
+    /** From what the account's shard has signed. The folder's bids give only the references. */
+    static List<Award> of(Listing listing, List<Win> wins, List<OwnBid> stored) {
+        Map<Digest, String> references = references(stored);
+        return wins.stream()
+                .map(win -> {
+                    Listing.Lot lot = listing.lots().get(win.lot());
+                    List<Part> won = win.bids().stream()
+                            .map(bid -> new Part(
+                                    bid.slot(),
+                                    bid.amount(),
+                                    Optional.of(bid.quantity()).filter(_ -> lot.isDivisible()),
+                                    Optional.of(bid.filled()).filter(_ -> lot.isDivisible()),
+                                    references.getOrDefault(bid.slot(), "")))
+                            .toList();
+                    return lot.isDivisible()
+                            ? share(lot, win.price(), win.askedMw(), won)
+                            : new Award(lot, win.price(), 0, 0, win.price(), won);
+                })
+                .toList();
+    }
 
     /** @param own the account's bids, which on a divisible lot must all have their rows */
     static List<Award> of(String account, Listing listing, List<LotResult> results, List<OwnBid> own) {
@@ -104,16 +126,25 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
         return new Award(lot, offer.amount(), 0, 0, offer.amount(), List.of(bid));
     }
 
-    private static Optional<Award> share(Listing.Lot lot, Money price, List<Part> bids) {
-        List<Part> valid = bids.stream()
-                .sorted(Comparator.comparing(Part::amount).reversed())
-                .toList();
+    private static Optional<Award> share(Listing.Lot lot, Money price, List<Part> valid) {
         long askedMw =
                 valid.stream().mapToLong(bid -> bid.quantity().orElseThrow()).sum();
-        int wonMw = valid.stream().mapToInt(bid -> bid.filled().orElseThrow()).sum();
-        Money charge = new Money(lot.delivery().orElseThrow().chargeCents(price.cents(), wonMw));
         List<Part> won =
                 valid.stream().filter(bid -> bid.filled().orElseThrow() > 0).toList();
-        return Optional.of(new Award(lot, price, askedMw, wonMw, charge, won)).filter(_ -> wonMw > 0);
+        return won.isEmpty() ? Optional.empty() : Optional.of(share(lot, price, askedMw, won));
+    }
+
+    private static Award share(Listing.Lot lot, Money price, long askedMw, List<Part> won) {
+        int wonMw = won.stream().mapToInt(bid -> bid.filled().orElseThrow()).sum();
+        Money charge = new Money(lot.delivery().orElseThrow().chargeCents(price.cents(), wonMw));
+        return new Award(
+                lot,
+                price,
+                askedMw,
+                wonMw,
+                charge,
+                won.stream()
+                        .sorted(Comparator.comparing(Part::amount).reversed())
+                        .toList());
     }
 }

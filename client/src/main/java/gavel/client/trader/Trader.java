@@ -14,9 +14,11 @@ import gavel.protocol.ledger.Stage;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Win;
 import gavel.wire.Digest;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -150,20 +152,37 @@ public final class Trader {
         }
     }
 
-    /** What the account won and owes, lot by lot, from the verified result. Divisible lots need a quorum to list its entries. */
+    /** What the account won and owes, lot by lot, as a quorum has signed it. It waits for the result. */
     public List<Award> awards(AuctionInfo auction) {
-        return awards(auction, result(auction));
+        Listing listing = bids(auction).listing();
+        return signedWins(auction, listing)
+                .map(wins -> wins.isEmpty()
+                        ? List.<Award>of()
+                        : Award.of(listing, wins, bids(auction).stored()))
+                .orElseGet(() -> awards(auction, result(auction)));
     }
 
     /** The results of the lots in {@link #awards}. */
     public List<LotResult> winnings(AuctionInfo auction) {
-        CertifiedResult result = result(auction);
-        Set<String> won = awards(auction, result).stream()
-                .map(award -> award.lot().name())
-                .collect(Collectors.toSet());
-        return result.result().lots().stream()
+        Set<String> won =
+                awards(auction).stream().map(award -> award.lot().name()).collect(Collectors.toSet());
+        return result(auction).result().lots().stream()
                 .filter(lot -> won.contains(lot.lot()))
                 .toList();
+    }
+
+    /** A refusal is left to the longer way, which knows more about keys and says why it fails. */
+    private Optional<List<Win>> signedWins(AuctionInfo auction, Listing listing) {
+        try {
+            return listing.isConfidential() && listing.hasDivisibleLots()
+                    ? keys.withAny(key -> Futures.await(client.reader().as(key).wins(auction, name())))
+                    : Futures.await(client.reader().wins(auction, name()));
+        } catch (ClusterException e) {
+            if (!e.isRefusal()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private CertifiedResult result(AuctionInfo auction) {

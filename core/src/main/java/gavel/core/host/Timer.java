@@ -171,6 +171,8 @@ public enum Timer {
 
     // Opening and tally
 
+    /** How long after the result traders wait here for the signed winners, before they read the whole result instead. */
+    AWARDS_WAIT(ofSeconds(3)),
     /** Between the rounds in which an opening looks for work that is due. */
     OPENING_ROUND(ofMillis(20)),
     /** Between the jobs that look for heads during bidding. Each ends with a copy of a bit for every entry. */

@@ -22,7 +22,9 @@ public sealed interface TallyMessage extends Message {
         ROWS_STORED,
         PRICES,
         MARGINS,
-        BULLETINS;
+        BULLETINS,
+        /** Each process counts these votes for itself, and none hands the certificate on. */
+        WINNERS;
 
         public static Kind of(Clearing.Pass pass) {
             return valueOf(pass.name());

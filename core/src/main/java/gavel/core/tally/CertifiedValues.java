@@ -130,6 +130,7 @@ final class CertifiedValues {
             case BULLETINS -> item.shard() != 0 && passesHere(item);
             case TALLY -> !holds(Item.RESULT) && item.shard() != 0 && passesHere(item);
             case RESULT -> item.shard() == 0;
+            case WINNERS -> false;
             case ROWS_STORED -> ShardTree.isUnder(item.shard(), self.shard());
         };
     }
@@ -141,7 +142,7 @@ final class CertifiedValues {
                 get(item.withPart(0), CertifiedPart.class)
                         .map(first -> first.whole().parts().size())
                         .orElse(CertifiedPart.MAX_COUNT);
-            case TALLY, RESULT, ROWS_STORED -> 1;
+            case TALLY, RESULT, ROWS_STORED, WINNERS -> 1;
         };
     }
 

@@ -44,6 +44,7 @@ public final class Results {
     private static final Table<CertifiedResult> RESULTS = new Table<>("result", CertifiedResult.class);
 
     private final Self self;
+    private final Awards awards = new Awards();
     private final List<Consumer<Digest>> subscribers = new CopyOnWriteArrayList<>();
 
     // What the store may not show yet.
@@ -57,11 +58,15 @@ public final class Results {
     }
 
     /**
-     * Calls {@code subscriber} on the core thread whenever an auction's result or rows become readable. To wait for
+     * Calls {@code subscriber} on the core thread whenever an auction's result, rows or awards become readable. To wait for
      * one without a gap, register the wait first and then look.
      */
     public void subscribe(Consumer<Digest> subscriber) {
         subscribers.add(subscriber);
+    }
+
+    public Awards awards() {
+        return awards;
     }
 
     public Optional<Published> published(Digest auction) {

@@ -66,6 +66,7 @@ public final class Tallying {
     private final Runnable onChange;
     private final Revealing revealing;
     private final CertifiedValues certified;
+    private final AwardsCertifier awards;
 
     /** On the result in the first shard, and on the tally in any other. */
     private final SharedStatement outcome;
@@ -112,6 +113,7 @@ public final class Tallying {
         this.submit = submit;
         this.onChange = onChange;
         this.certified = new CertifiedValues(self, auction.id(), this::advance);
+        this.awards = new AwardsCertifier(self, auction, results);
         this.outcome = new SharedStatement(self, auction.id(), self.shard() == 0 ? Kind.RESULT : Kind.TALLY);
         this.storage = new SharedStatement(self, auction.id(), Kind.ROWS_STORED);
         this.passes = Clearing.Pass.ofAwards(auction.listing()).stream()
@@ -142,6 +144,7 @@ public final class Tallying {
             self.repeat(Timer.TALLY_RETRY.duration(), this::retry);
         }
         Optional<CertifiedResult> result = auction.result().or(() -> certified.get(Item.RESULT, CertifiedResult.class));
+        result.ifPresent(known -> awards.advance(known.result(), runs));
         if (result.isPresent() && begun.add(Step.PUBLISHING)) {
             reach(CloseTimes.Step.RESULT);
             results.publish(result.get(), () -> {
@@ -168,6 +171,11 @@ public final class Tallying {
     }
 
     public void onMessage(Peer from, TallyMessage message) {
+        if (message instanceof TallyMessage.Signed signed
+                && signed.kind() == Kind.WINNERS
+                && from.shard() == self.shard()) {
+            awards.onVote(from.validator(), signed.vote());
+        }
         if (stopped || settled()) {
             return;
         }
@@ -199,6 +207,7 @@ public final class Tallying {
     /** Ends all timers. Rows that are being stored still get there. */
     public void stop() {
         stopped = true;
+        awards.stop();
     }
 
     private boolean settled() {

@@ -65,6 +65,8 @@ public final class Api implements AutoCloseable {
                 post(AUCTION + "/receipts", bids::receipts).openTo(ANYONE),
                 post(AUCTION + "/account-entries", ownEntries::ask).openTo(OWNER),
                 post(AUCTION + "/fates", bids::fates).openTo(OWNER),
+                get(AUCTION + "/accounts/:account/wins", request -> results.wins(request, access))
+                        .openTo(OWNER),
                 get(AUCTION + "/lots", results::lots).openTo(ANYONE),
                 get(AUCTION + "/lots/:lot", results::lot).openTo(ANYONE),
                 get(AUCTION + "/lots/:lot/shares", results::shares).openTo(AUDITOR),

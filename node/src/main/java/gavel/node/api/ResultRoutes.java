@@ -3,6 +3,7 @@ package gavel.node.api;
 import static gavel.core.host.Archived.Part.BIDS;
 import static gavel.core.host.Archived.Part.ROWS;
 
+import gavel.core.tally.Awards;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.node.watch.Overload;
@@ -33,7 +34,8 @@ final class ResultRoutes {
     private final EncodedReplies whole = new EncodedReplies();
     private final Map<Request, Waiter> waiting = new ConcurrentHashMap<>();
 
-    private record Waiter(Digest auction, Consumer<Published> answer) {}
+    /** @param isEarly whether it needs more than the result, and that is on its way */
+    private record Waiter(Digest auction, BooleanSupplier isEarly, Consumer<Published> answer) {}
 
     ResultRoutes(Backend backend, AuctionRoutes auctions) {
         this.backend = backend;
@@ -48,6 +50,7 @@ final class ResultRoutes {
         await(
                 request,
                 () -> whole.replyIfKept(request),
+                () -> false,
                 published -> whole.reply(request, () -> Optional.of(published.result())));
     }
 
@@ -79,6 +82,36 @@ final class ResultRoutes {
                     }
                     replyWithPages(request, lot, page, last);
                 }));
+    }
+
+    void wins(Request request, Access access) {
+        String account = Request.parse("the path", () -> Names.check("account", request.path("account")));
+        backend.requireHere(account);
+        Digest auction = request.auction();
+        BooleanSupplier fromMemory = () -> {
+            Optional<Awards.Signed> signed = results.awards().of(auction);
+            signed.ifPresent(awards -> replyWithWins(request, access, account, awards));
+            return signed.isPresent();
+        };
+        await(request, fromMemory, () -> results.awards().areComing(auction), _ -> {
+            if (!fromMemory.getAsBoolean()) {
+                request.reply(new Replies.Wins(Optional.empty()));
+            }
+        });
+    }
+
+    private static void replyWithWins(Request request, Access access, String account, Awards.Signed awards) {
+        Consumer<Predicate<String>> reply = maySee -> {
+            if (!maySee.test(account)) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "those are another account's wins");
+            }
+            request.replyEncoded(request.encode(new Replies.Wins(Optional.of(awards.of(account)))));
+        };
+        if (awards.isPrivate()) {
+            access.viewer(request, reply);
+        } else {
+            reply.accept(_ -> true);
+        }
     }
 
     /** It reads every account's rows for this, so it is for an auction whose entries are archived. */
@@ -178,12 +211,13 @@ final class ResultRoutes {
             published.ifPresent(answer);
             return published.isPresent();
         };
-        await(request, fromMemory, answer);
+        await(request, fromMemory, () -> false, answer);
     }
 
     /** @param fromMemory answers if that takes no load, and says whether it has */
-    private void await(Request request, BooleanSupplier fromMemory, Consumer<Published> answer) {
-        Waiter waiter = new Waiter(request.auction(), answer);
+    private void await(
+            Request request, BooleanSupplier fromMemory, BooleanSupplier isEarly, Consumer<Published> answer) {
+        Waiter waiter = new Waiter(request.auction(), isEarly, answer);
         int waitMs = request.waitMs();
         backend.quickly(request, () -> {
             if (!fromMemory.getAsBoolean()) {
@@ -204,6 +238,7 @@ final class ResultRoutes {
                 .runFromCore(
                         request,
                         () -> results.load(waiter.auction())
+                                .filter(_ -> !waiter.isEarly().getAsBoolean())
                                 .ifPresentOrElse(waiter.answer(), () -> park(request, waiter, waitMs)));
     }
 
@@ -224,7 +259,7 @@ final class ResultRoutes {
 
     private void wake(Digest auction) {
         waiting.forEach((request, waiter) -> {
-            if (waiter.auction().equals(auction)) {
+            if (waiter.auction().equals(auction) && !waiter.isEarly().getAsBoolean()) {
                 backend.quickly(request, () -> look(request, waiter));
             }
         });
@@ -232,7 +267,7 @@ final class ResultRoutes {
 
     private void look(Request request, Waiter waiter) {
         results.published(waiter.auction())
-                .filter(_ -> waiting.remove(request) != null)
+                .filter(_ -> !waiter.isEarly().getAsBoolean() && waiting.remove(request) != null)
                 .ifPresent(waiter.answer());
     }
 }

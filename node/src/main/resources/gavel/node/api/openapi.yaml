@@ -319,6 +319,23 @@ paths:
             application/vnd.gavel.wire: {}
         "204": {$ref: "#/components/responses/NotYet"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/auctions/{auction}/accounts/{account}/wins:
+    get:
+      operationId: wins
+      summary: All that one account has won, signed by its shard. A confidential auction with divisible lots needs its pass
+      security: [{}, {pass: []}]
+      parameters:
+        - $ref: "#/components/parameters/auction"
+        - {name: account, in: path, required: true, description: A name., schema: {type: string}}
+        - $ref: "#/components/parameters/waitMs"
+      responses:
+        "200":
+          description: Validators keep these only for a while. Without `proved`, read the result and the account's rows instead.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Replies.Wins"}}
+            application/vnd.gavel.wire: {}
+        "204": {$ref: "#/components/responses/NotYet"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/accounts/{account}/rows:
     get:
       operationId: accountRows
@@ -1733,6 +1750,21 @@ components:
       properties:
         shares: {$ref: "#/components/schemas/Elements"}
         proof: {$ref: "#/components/schemas/ShareProof"}
+    ProvedWins:
+      type: object
+      required: [wins, leaf, path, certificate]
+      properties:
+        wins: {type: array, items: {$ref: "#/components/schemas/Win"}}
+        leaf: {$ref: "#/components/schemas/ProvedWins.Leaf"}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    ProvedWins.Leaf:
+      type: object
+      required: [account, next, wins]
+      properties:
+        account: {type: string}
+        next: {type: string}
+        wins: {$ref: "#/components/schemas/Digest"}
     Rank:
       type: object
       required: [stampNs, shard, lane, batch, index]
@@ -1897,6 +1929,11 @@ components:
       required: [digest]
       properties:
         digest: {$ref: "#/components/schemas/Digest"}
+    Replies.Wins:
+      type: object
+      required: []
+      properties:
+        proved: {$ref: "#/components/schemas/ProvedWins"}
     Report:
       type: object
       required: [claims, vote]
@@ -2087,6 +2124,22 @@ components:
         timeNs: {type: string, pattern: '^-?[0-9]+$'}
         boots: {$ref: "#/components/schemas/Boots"}
         signature: {$ref: "#/components/schemas/Signature"}
+    Win:
+      type: object
+      required: [lot, price, askedMw, bids]
+      properties:
+        lot: {type: integer}
+        price: {$ref: "#/components/schemas/Money"}
+        askedMw: {type: integer, format: int64}
+        bids: {type: array, items: {$ref: "#/components/schemas/Win.Bid"}}
+    Win.Bid:
+      type: object
+      required: [slot, amount, quantity, filled]
+      properties:
+        slot: {$ref: "#/components/schemas/Digest"}
+        amount: {$ref: "#/components/schemas/Money"}
+        quantity: {type: integer}
+        filled: {type: integer}
     tally.Status:
       type: string
       enum: [bad_signature, unfunded, withdrawn, applied, void, unopenable, over_deposit, won, lost, revoked, suspended, incomplete, lot_withdrawn]

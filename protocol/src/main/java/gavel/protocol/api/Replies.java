@@ -14,6 +14,7 @@ import gavel.protocol.log.Block;
 import gavel.protocol.log.Commit;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.SlotFate;
@@ -56,6 +57,9 @@ public final class Replies {
     }
 
     public record Pages(List<ProvedPage> pages, Optional<Place> next) {}
+
+    /** It is empty if the validator does not have the signed winners, as it may not soon after the settlement. */
+    public record Wins(Optional<ProvedWins> proved) {}
 
     /** One account's rows on a run of pages, with no proof. */
     public record AccountRows(List<RevealedRow> rows, Optional<Place> next) {

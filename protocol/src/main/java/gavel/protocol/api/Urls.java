@@ -106,6 +106,10 @@ public final class Urls {
         return auction(auction) + "/result";
     }
 
+    public static String wins(Digest auction, String account) {
+        return auction(auction) + "/accounts/" + account + "/wins";
+    }
+
     public static String accountRows(Digest auction, String account) {
         return auction(auction) + "/accounts/" + account + "/rows";
     }

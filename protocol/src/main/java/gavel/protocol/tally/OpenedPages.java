@@ -55,6 +55,19 @@ public final class OpenedPages {
         return opening(leaf, cut.rows(pages, leaf, leaf + 1), 0);
     }
 
+    /** What each account has won of the divisible lots among these. */
+    public List<Winners.Named> wins() {
+        List<Winners.Named> wins = new ArrayList<>();
+        for (int lot = pages.fromLot; lot < pages.toLot; lot++) {
+            Optional<Money> price = cleared.totals(lot).price();
+            if (price.isPresent()) {
+                int first = paging.firstRow(paging.firstLeaf(lot)) - fromRow;
+                wins.addAll(cut.rowsOfLot(pages, lot).wins(lot, price.get(), filledMw, first));
+            }
+        }
+        return wins;
+    }
+
     /** Adds what each key pays for these lots. An account's charge is rounded once for each lot. */
     void charge(long[] centsByKey) {
         int[] wonMw = new int[centsByKey.length];

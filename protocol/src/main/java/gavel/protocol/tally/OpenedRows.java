@@ -11,9 +11,12 @@ import gavel.protocol.market.Margin;
 import gavel.protocol.market.Ties;
 import gavel.wire.Varints;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -116,6 +119,29 @@ final class OpenedRows {
             filledMw[tied[at]] = sharesMw[at];
         }
         return filledMw;
+    }
+
+    /** Each winner's part of a lot that has this price, given what its rows have won. */
+    List<Winners.Named> wins(int lot, Money price, int[] filledMw, int filledAt) {
+        Map<Integer, List<Win.Bid>> won = new HashMap<>();
+        for (int row = 0; row < cents.length; row++) {
+            if (filledMw[filledAt + row] > 0) {
+                won.computeIfAbsent(register.key(slots[row]), _ -> new ArrayList<>(2))
+                        .add(new Win.Bid(
+                                register.slot(slots[row]), new Money(cents[row]), mws[row], filledMw[filledAt + row]));
+            }
+        }
+        Map<Integer, Long> askedMw = new HashMap<>();
+        for (int row = 0; row < cents.length; row++) {
+            int key = register.key(slots[row]);
+            if (won.containsKey(key) && isValid(row)) {
+                askedMw.merge(key, (long) mws[row], Long::sum);
+            }
+        }
+        List<Winners.Named> wins = new ArrayList<>();
+        won.forEach((key, bids) -> wins.add(
+                new Winners.Named(standings.name(key), new Win(lot, price, askedMw.getOrDefault(key, 0L), bids))));
+        return wins;
     }
 
     /** {@link ProvedPage#amounts} of the page that starts at this row. */

@@ -13,6 +13,7 @@ import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
+import gavel.core.tally.Awards;
 import gavel.core.tally.Published;
 import gavel.core.tally.Results;
 import gavel.protocol.Cluster;
@@ -25,10 +26,12 @@ import gavel.protocol.lane.StampedBatch;
 import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.ProvedPage;
+import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Status;
+import gavel.protocol.tally.Win;
 import gavel.sim.cast.Bid;
 import gavel.sim.cast.Sale;
 import gavel.sim.check.NaiveTally.Copy;
@@ -47,6 +50,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +176,57 @@ public final class AuctionWatch {
             results.pages(sale.id(), 0, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)
                     .ifPresent(pages -> readRows(machine, published, pages));
         });
+        results.awards().of(sale.id()).ifPresent(awards -> readAwards(machine, awards));
+    }
+
+    private void readAwards(Machine machine, Awards.Signed awards) {
+        int shard = machine.peer().shard();
+        Map<String, List<RevealedRow>> byAccount = model().rows(shard).stream()
+                .filter(row -> !row.account().isEmpty())
+                .collect(Collectors.groupingBy(RevealedRow::account));
+        byAccount.forEach((account, rows) -> {
+            ProvedWins proved = awards.of(account);
+            List<Win> expected = IntStream.range(0, sale.listing().lots().size())
+                    .mapToObj(lot -> win(lot, rows))
+                    .flatMap(Optional::stream)
+                    .toList();
+            ANSWERS_VERIFY.require(
+                    proved.verify(cluster, sale.id(), account), () -> machine + " cannot prove the wins of " + account);
+            RESULTS_MATCH_THE_MODEL.require(
+                    proved.wins().stream()
+                            .map(AuctionWatch::unordered)
+                            .toList()
+                            .equals(expected.stream()
+                                    .map(AuctionWatch::unordered)
+                                    .toList()),
+                    () -> machine + " awards " + account + " " + proved.wins() + ", and not " + expected);
+        });
+    }
+
+    private static List<Object> unordered(Win win) {
+        return List.of(win.lot(), win.price(), win.askedMw(), Set.copyOf(win.bids()));
+    }
+
+    private Optional<Win> win(int lot, List<RevealedRow> ofAccount) {
+        String name = sale.listing().lots().get(lot).name();
+        List<RevealedRow> valid = ofAccount.stream()
+                .filter(row -> row.lot().equals(name) && (row.status() == Status.WON || row.status() == Status.LOST))
+                .toList();
+        RevealedRow.Megawatts none = new RevealedRow.Megawatts(0, 0);
+        List<Win.Bid> won = valid.stream()
+                .filter(row -> row.status() == Status.WON)
+                .map(row -> new Win.Bid(
+                        row.slot(),
+                        row.amount().orElseThrow(),
+                        row.megawatts().orElse(none).quantity(),
+                        row.megawatts().orElse(none).filled()))
+                .toList();
+        long askedMw = valid.stream()
+                .mapToLong(row -> row.megawatts().orElse(none).quantity())
+                .sum();
+        return won.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Win(lot, model().lots().get(lot).price().orElseThrow(), askedMw, won));
     }
 
     /** Asks an honest process, which has the rows, what became of each slot of its shard. */
