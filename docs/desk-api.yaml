@@ -289,8 +289,23 @@ components:
         lots: {type: integer}
         stage: {type: string, enum: [open, closed, unlocked, settled, cancelled]}
         edition: {type: string, description: That of its rules. It is missing if the auction was listed under those of 4.0.0.}
+        changes:
+          description: The MW that `amended` lots offer in place of the listing's, and those that `curtailed` lots have been cut to.
+          type: object
+          required: [amendments, amended, curtailed, curtailedAt]
+          properties:
+            amendments: {type: integer}
+            amended: {type: array, items: {$ref: "#/components/schemas/Level"}}
+            curtailed: {type: array, items: {$ref: "#/components/schemas/Level"}}
+            curtailedAt: {type: array, items: {type: string}}
         withdrawn: {type: array, items: {type: integer}}
         reason: {type: string}
+    Level:
+      type: object
+      required: [lot, mw]
+      properties:
+        lot: {type: integer}
+        mw: {type: integer}
     Listing:
       type: object
       required: [name, closeNs, lots]
@@ -384,6 +399,12 @@ components:
         askedMw: {type: integer}
         wonMw: {type: integer}
         charge: {$ref: "#/components/schemas/Money"}
+        curtailed:
+          type: object
+          required: [leftMw, refund]
+          properties:
+            leftMw: {type: integer}
+            refund: {$ref: "#/components/schemas/Money"}
         bids: {type: array, items: {$ref: "#/components/schemas/WinningBid"}}
     WinningBid:
       type: object

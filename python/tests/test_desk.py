@@ -41,6 +41,8 @@ def test_the_package_is_the_installed_wheel_with_its_types():
 def test_a_book_is_set_listed_edited_as_a_frame_and_withdrawn(market, desk):
     auction = desk.auction(market.list("long"))
     assert [(lot.lot, lot.offered_mw) for lot in auction.lots()] == [("first", 100), ("second", 100), ("cable", None)]
+    market.gavel("exchange amend long " + market.file("cut.csv", "lot,offered_mw\nsecond,0"))
+    assert [lot.offered_mw for lot in auction.lots()] == [100, 0, None]
     assert counts(auction.set_book(BOOK)) == (4, 0, 0, 0)
     assert auction.statement().exposure == Decimal("248.00")
     assert counts(auction.set_book(auction.book())) == (0, 0, 0, 4)
@@ -148,6 +150,13 @@ def test_awards_have_megawatts_deliveries_references_and_charges(market, desk, d
     with pytest.raises(Declined):
         auction.withdraw_all()
     assert standing(auction) == STANDING
+
+    market.gavel(f"exchange curtail {auction.id} " + market.file("cut.csv", "lot,offered_mw\nfirst,60"))
+    assert [(award.won_mw, award.left_mw, award.refund) for award in auction.awards()] == [
+        (100, 60, Decimal("50.10")),
+        (21, 21, 0),
+        (None, None, 0),
+    ]
 
     # A job that is run again must not bid in the next auction of this name.
     namesake = desk.auction(market.list(auction.name))

@@ -126,6 +126,17 @@ test("a curve's steps are listed together, the dearest first", async () => {
   await market.gavel("exchange", "cancel", "sorted", "--reason", "Done");
 });
 
+test("an amendment shows at once, and a lot of 0 MW still takes a step", async () => {
+  const auction = await list("amended", "+75m");
+  const desk = await market.openAt(auction, address);
+  await market.gavel("exchange", "amend", "amended", market.file("cut.csv", ["lot,offered_mw", "second,0"]));
+  await see(desk, "The exchange has amended 1 lot: second to 0 MW. All bids stand.");
+  await typeStep(desk, "second", "3", "5");
+  await press(desk, "Seal and send 1 bid");
+  await row(desk, "5 MW at 3.00", "Sealed").waitFor();
+  await market.gavel("exchange", "cancel", "amended", "--reason", "Done");
+});
+
 test("the empty form is the one that most lots need", async () => {
   const lots = market.file("whole.csv", ["lot,quantity,reserve,minutes", "split,100,0,15", "a,,1,", "b,,1,"]);
   await market.gavel("exchange", "list", lots, "--name", "whole", "--close", "+1h", "--collateral", "limit");
@@ -328,4 +339,9 @@ test("awards have the MW that were won, the clearing price, the delivery and the
   await row(desk, "second", "20 of 20", "1.00", "5.00").waitFor();
   await row(desk, "cable", "Whole lot", "50.00").waitFor();
   await row(desk, "base", "Won 19 of 40 MW").waitFor();
+
+  const { name } = (await market.client.auctions()).findLast(({ stage }) => stage === "settled") ?? assert.fail();
+  await market.gavel("exchange", "curtail", name, market.file("cut.csv", ["lot,offered_mw", "first,60"]));
+  await see(desk, "The exchange has curtailed 1 lot that you won on, which refunds 25.05.");
+  await row(desk, "first", "50 of 71", "62.63", "30", "25.05").waitFor();
 });

@@ -193,6 +193,22 @@ test("its board draws the curve, and names only winners", async () => {
   await row(board, "5.01", "90", "151").waitFor();
 });
 
+test("the board shows an amendment and a curtailment without a reload", async () => {
+  await market.gavel("exchange", "list", "lots.csv", "--name", "amended", "--close", "+1h", "--allow=past,resale");
+  const open = await market.open(market.board() + auctionLink((await market.client.auction("amended")).id));
+  await row(open, "second", "100").waitFor();
+  await market.gavel("exchange", "amend", "amended", market.file("cut.csv", ["lot,offered_mw", "second,0"]));
+  await row(open, "second", "0 (amended)").getByRole("link").click();
+  await see(open, "0 MW on offer");
+  await see(open, "The exchange amended the offer to 0 MW");
+  await market.gavel("exchange", "cancel", "amended", "--reason", "Done");
+
+  const settled = await market.open(market.board() + auctionLink(confidential));
+  await market.gavel("exchange", "curtail", confidential, market.file("cut.csv", ["lot,offered_mw", "first,47"]));
+  await row(settled, "first", "99", "47").getByRole("link").click();
+  await see(settled, "The exchange curtailed this lot to 47 MW");
+});
+
 test("a confidential auction cannot be listed again as a public one", async () => {
   const list = (...options: string[]) =>
     market.gavel("exchange", "list", "lots.csv", "--name", "storm", "--allow=past,resale", ...options);

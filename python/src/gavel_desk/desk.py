@@ -69,11 +69,13 @@ class Auction:
         return f"Auction({self.name!r}, {self.stage}, close {self.close.isoformat()})"
 
     def lots(self) -> list[Lot]:
-        withdrawn = set(self._info().get("withdrawn", []))
+        info = self._info()
+        withdrawn = set(info.get("withdrawn", []))
+        amended = {level["lot"]: level["mw"] for level in info.get("changes", {}).get("amended", [])}
         return [
             Lot(
                 **_delivery(lot),
-                offered_mw=lot.get("product", {}).get("quantity"),
+                offered_mw=amended.get(position, lot.get("product", {}).get("quantity")),
                 lowest=Decimal(lot["lowest"]),
                 highest=Decimal(lot["highest"]),
                 withdrawn=position in withdrawn,
@@ -243,12 +245,15 @@ _NO_DELIVERY = _delivery({"name": ""})
 
 
 def _award(award: dict[str, Any]) -> Award:
+    rest = award.get("curtailed", {"leftMw": award["wonMw"] or None, "refund": "0.00"})
     return Award(
         **_delivery(award["lot"]),
         price=Decimal(award["price"]),
         asked_mw=award["askedMw"] or None,
         won_mw=award["wonMw"] or None,
         charge=Decimal(award["charge"]),
+        left_mw=rest["leftMw"],
+        refund=Decimal(rest["refund"]),
         bids=[
             WinningBid(bid["reference"], Decimal(bid["amount"]), bid.get("quantity"), bid.get("filled"))
             for bid in award["bids"]

@@ -100,10 +100,15 @@ class WinningBid:
 
 @dataclass(frozen=True)
 class Award(OnLot):
-    """What the account won on one lot. The charge is rounded once, so the bids have no charges of their own."""
+    """What the account won on one lot. The charge is rounded once, so the bids have no charges of their own.
+
+    A curtailment leaves `left_mw` of the MW won, and gives back `refund` of the charge.
+    """
 
     price: Decimal
     asked_mw: int | None
     won_mw: int | None
     charge: Decimal
     bids: list[WinningBid]
+    left_mw: int | None
+    refund: Decimal

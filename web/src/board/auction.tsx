@@ -10,7 +10,12 @@ import { Prices } from "./prices.tsx";
 import { mayHaveResult, OutOfDate, Trouble, useProved } from "./proved.tsx";
 import { listingOf, type Pulse, type Source, termsOf } from "./source.ts";
 
-type Lot = Listing["lots"][number] & { position: number; result: LotResult | undefined };
+type Lot = Listing["lots"][number] & {
+  position: number;
+  result: LotResult | undefined;
+  amended: boolean;
+  curtailedMw: number | undefined;
+};
 
 export interface AuctionProps {
   source: Source;
@@ -38,7 +43,17 @@ const TERMS: Column<Lot>[] = [
 const megawatts = (mw: number | bigint | undefined) => (mw === undefined ? "–" : number(Number(mw)));
 const priceOf = (result: LotResult | undefined) => result?.cleared?.price ?? result?.winner?.amount;
 
-const OFFERED: Column<Lot> = { heading: "MW offered", numeric: true, cell: (lot) => megawatts(lot.product?.quantity) };
+const OFFERED: Column<Lot> = {
+  heading: "MW offered",
+  numeric: true,
+  cell: ({ product, amended }) => megawatts(product?.quantity) + (amended ? " (amended)" : ""),
+};
+
+const CURTAILED: Column<Lot> = {
+  heading: "MW after curtailment",
+  numeric: true,
+  cell: (lot) => megawatts(lot.curtailedMw),
+};
 
 const CLEARED: Column<Lot>[] = [
   { ...OFFERED, minor: true },
@@ -61,7 +76,7 @@ function outcomeOf(result: LotResult | undefined): [string, Tone] {
   return priceOf(result) === undefined ? ["Unsold", "plain"] : ["Sold", "good"];
 }
 
-const resultColumns = (divisible: boolean): Column<Lot>[] => [
+const resultColumns = (divisible: boolean, curtailed: boolean): Column<Lot>[] => [
   {
     heading: divisible ? "Outcome" : "Winner",
     wraps: true,
@@ -69,6 +84,7 @@ const resultColumns = (divisible: boolean): Column<Lot>[] => [
   },
   { heading: "Price", numeric: true, cell: ({ result }) => orDash(priceOf(result)) },
   ...(divisible ? CLEARED : []),
+  ...(curtailed ? [CURTAILED] : []),
   { heading: "Reserve", numeric: true, minor: true, cell: ({ result }) => orDash(result?.reserve) },
   { heading: "Entries", numeric: true, minor: true, cell: ({ result }) => number(result?.rows ?? 0) },
 ];
@@ -93,13 +109,21 @@ function Totals({ results, quorum }: { results: LotResult[]; quorum: number }) {
 
 export function AuctionPage({ source: { cluster, validator }, pulse, auction, listing }: AuctionProps) {
   const results = useProved(auction.id, mayHaveResult(auction), (waitMs) => validator.result(auction.id, waitMs));
-  const lots = listing.lots.map((lot, position) => ({ ...lot, position, result: results.value?.[position] }));
+  const amended = new Set(auction.changes?.amended.map(({ lot }) => lot));
+  const curtailed = new Map(auction.changes?.curtailed.map(({ lot, mw }) => [lot, mw]));
+  const lots = listing.lots.map((lot, position) => ({
+    ...lot,
+    position,
+    result: results.value?.[position],
+    amended: amended.has(position),
+    curtailedMw: curtailed.get(position),
+  }));
   const name: Column<Lot> = {
     heading: "Lot",
     wraps: true,
     cell: (lot) => <a href={lotLink(auction.id, lot.position)}>{lot.name}</a>,
   };
-  const divisible = lots.some(({ product }) => product?.quantity);
+  const divisible = lots.some(({ product }) => product?.quantity !== undefined);
   const unknown = useContext(OutOfDate) || (isCutOff(cluster, pulse) && !isBidding(auction, pulse));
   const unopened = unknown ? "Unknown" : "Sealed";
   // A settled auction's table must not show "Sealed" while its result loads.
@@ -119,7 +143,7 @@ export function AuctionPage({ source: { cluster, validator }, pulse, auction, li
           columns={[
             name,
             ...(results.value
-              ? resultColumns(divisible)
+              ? resultColumns(divisible, curtailed.size > 0)
               : [
                   ...(divisible ? [OFFERED] : []),
                   ...TERMS,

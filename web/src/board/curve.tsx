@@ -17,7 +17,7 @@ export function Curve({ steps, offeredMw, result }: { steps: DemandStep[]; offer
   const { price, soldMw = 0 } = result.cleared ?? {};
   const logarithmic = price !== undefined && dearest.price > STEEPEST * price;
   const axis = priceAxis([0n, dearest.price, result.reserve ?? 0n], logarithmic);
-  const widthMw = Math.min(1.1 * Math.max(offeredMw, cheapest.totalMw), WIDEST * offeredMw);
+  const widthMw = Math.min(1.1 * Math.max(offeredMw, cheapest.totalMw), WIDEST * (offeredMw || cheapest.totalMw));
   const marks = ticks([0, widthMw]).filter((mw) => mw <= widthMw);
   const x = (mw: number) => Math.min(100, (100 * mw) / widthMw);
   const stairs = steps.map((step) => `V${axis.y(step.price)} H${x(step.totalMw)}`).join(" ");

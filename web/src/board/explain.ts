@@ -16,7 +16,7 @@ import { type Pulse, serverOf } from "./source.ts";
 
 type Valid = RevealedRow & { amount: bigint };
 
-/** What the listing says of a divisible lot. */
+/** What the listing and its amendments say of a divisible lot. */
 export interface Offer {
   mw: number;
   ties: "earliest" | "equal";
@@ -28,6 +28,20 @@ export const offerOf = ({ lots, rules }: Listing, lot: number): Offer => ({
 });
 
 export const WITHDRAWN = "The exchange withdrew this lot before the close, so no bid on it counts.";
+
+export function capacityChanges({ changes }: AuctionInfo, position: number): string[] {
+  const of = (levels: { lot: number; mw: number }[] = []) =>
+    levels.filter(({ lot }) => lot === position).map(({ mw }) => number(mw));
+  return [
+    ...of(changes?.amended).map(
+      (mw) => `The exchange amended the offer to ${mw} MW before the close, and all bids stood.`,
+    ),
+    ...of(changes?.curtailed).map(
+      (mw) =>
+        `The exchange curtailed this lot to ${mw} MW after the settlement. Each winner keeps the same fraction, and is refunded the rest.`,
+    ),
+  ];
+}
 
 const EXCLUSIONS: [RowStatus, string][] = [
   ["over_deposit", "the amount was above the deposit"],
@@ -109,6 +123,9 @@ function clearing(
   const demand = `Valid bids at or above the reserve asked for ${number(Number(askedMw))} MW, and ${number(offer.mw)} MW were on offer.`;
   if (askedMw <= offer.mw) {
     return [demand, "All of them were filled, so the price is the reserve."];
+  }
+  if (offer.mw === 0) {
+    return [demand];
   }
   if (price === undefined) {
     return [demand, "The accounts with the highest bid would each have got less than 1 MW."];

@@ -8,7 +8,7 @@ import type { AuctionProps } from "./auction.tsx";
 import { Nameless } from "./bulletin.tsx";
 import { Curve } from "./curve.tsx";
 import { Day } from "./day.tsx";
-import { bestFirst, type Offer, offerOf, WITHDRAWN, whyItEnded } from "./explain.ts";
+import { bestFirst, capacityChanges, type Offer, offerOf, WITHDRAWN, whyItEnded } from "./explain.ts";
 import { lineLabels } from "./lines.ts";
 import { auctionLink } from "./links.ts";
 import { Plot } from "./plot.tsx";
@@ -82,7 +82,7 @@ function headline({ withdrawn, winner, cleared }: LotResult): string {
 
 function Delivery({ product }: Listing["lots"][number]) {
   const parts = product && [
-    product.quantity && `${number(product.quantity)} MW on offer`,
+    product.quantity !== undefined && `${number(product.quantity)} MW on offer`,
     product.border,
     product.eic,
     count(product.minutes, "minute") +
@@ -152,6 +152,11 @@ export function LotPage({ source, pulse, auction, listing, lot }: AuctionProps &
       <h1>{exists ? <>Lot {listed?.name}</> : "No such lot"}</h1>
       {listed && <Delivery {...listed} />}
       {sealed && auction.withdrawn?.includes(lot) && <Notice tone="wait">{WITHDRAWN}</Notice>}
+      {capacityChanges(auction, lot).map((change) => (
+        <Notice key={change} tone="wait">
+          {change}
+        </Notice>
+      ))}
       {!exists && (
         <Notice tone="wait">This auction has {count(auction.lots, "lot")}, and the link names another.</Notice>
       )}

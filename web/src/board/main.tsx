@@ -2,6 +2,7 @@ import "./board.css";
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { AuctionInfo, Cluster } from "../client/index.ts";
+import { asAmended } from "../client/terms.ts";
 import { message } from "../ui/format.ts";
 import { usePoll } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
@@ -54,10 +55,11 @@ function Page({ source, pulse, link }: { source: Source; pulse: Pulse; link: str
 function Listed({ lot, ...claimed }: Omit<AuctionProps, "listing"> & { lot: number | undefined }) {
   const { source, auction } = claimed;
   const { value: listing, error } = useProved(termsOf(auction), true, () => listingOf(source, auction));
-  if (!listing) {
+  const amended = useMemo(() => listing && asAmended(listing, auction), [listing, auction.changes?.amendments]);
+  if (!amended) {
     return <Trouble error={error} />;
   }
-  const props = { ...claimed, listing };
+  const props = { ...claimed, listing: amended };
   return lot === undefined ? <AuctionPage key={auction.id} {...props} /> : <LotPage {...props} lot={lot} />;
 }
 
@@ -65,9 +67,9 @@ function Trust({ cluster, server }: { cluster: Cluster; server: string | undefin
   return server ? (
     <p>
       This page checks an auction's name, close and lots against its id, and its result and bids against the validators'
-      signatures. It takes the word of {server} for which auctions there are, their stages, the time and who is
-      reachable. That validator also served the page and the keys that it checks with. For a board that trusts no single
-      validator, run <code>gavel board</code> on your own machine.
+      signatures. It takes the word of {server} for which auctions there are, their stages and changes of capacity, the
+      time and who is reachable. That validator also served the page and the keys that it checks with. For a board that
+      trusts no single validator, run <code>gavel board</code> on your own machine.
     </p>
   ) : (
     <p>

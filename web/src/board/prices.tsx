@@ -21,7 +21,7 @@ interface Period {
 function periodsByBorder(listing: Listing, results: LotResult[]): Map<string, Period[]> {
   const borders = new Map<string, Period[]>();
   listing.lots.forEach(({ name, product }, position) => {
-    if (product?.quantity && product.deliveryStart) {
+    if (product?.quantity !== undefined && product.deliveryStart) {
       const { border = "No border", deliveryStart: start, minutes } = product;
       const fromMs = Date.parse(start);
       const periods = borders.get(border) ?? [];

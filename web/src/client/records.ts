@@ -35,12 +35,19 @@ export type Listing = Value<typeof Listing>;
 export const Edition = choice("v4", "v5", "v6");
 export type Edition = Value<typeof Edition>;
 
+/** The MW of the lot at a position in the listing. */
+const Level = record({ lot: int, mw: int });
+
+/** What amended lots offer in place of the listing's figure, and what curtailed lots' awards have been cut to. */
+const Capacity = record({ amendments: int, amended: list(Level), curtailed: list(Level), curtailedAt: list(long) });
+
 export const AuctionInfo = record({
   id: Digest,
   name: text,
   closeNs: long,
   edition: added(Edition),
   lots: int,
+  changes: added(Capacity),
   stage: choice("open", "closed", "unlocked", "settled", "cancelled"),
   /** The positions of the lots that the exchange has taken out, if there are any. */
   withdrawn: added(list(int)),

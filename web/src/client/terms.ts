@@ -1,6 +1,6 @@
 /** What a listing asks of a bid. Validators can check that only after the close. */
 import type { Hex } from "./codec.ts";
-import type { Listing } from "./records.ts";
+import type { AuctionInfo, Listing } from "./records.ts";
 
 const MOST_MEGAWATTS = 1_000_000;
 /** More than a cluster has open at once. */
@@ -21,12 +21,21 @@ export function noteListing(auction: Hex, listing: Listing): void {
 
 export const takesDeposits = ({ rules }: Listing) => rules?.collateral !== "limit";
 
-export const isSoldByTheMegawatt = ({ lots }: Listing, lot: number) => Boolean(lots[lot]?.product?.quantity);
+export const isSoldByTheMegawatt = ({ lots }: Listing, lot: number) => lots[lot]?.product?.quantity !== undefined;
+
+/** The listing with what each lot offers after the auction's amendments. It no longer hashes to the auction's id. */
+export function asAmended(listing: Listing, { changes }: Pick<AuctionInfo, "changes">): Listing {
+  const offered = new Map(changes?.amended.map(({ lot, mw }) => [lot, mw]));
+  const lots = listing.lots.map((lot, at) =>
+    lot.product && offered.has(at) ? { ...lot, product: { ...lot.product, quantity: offered.get(at) } } : lot,
+  );
+  return { ...listing, lots };
+}
 
 /** The most that so many MW at this price can cost on the lot, or the price itself if the lot is sold whole. */
 export function coverCents({ lots }: Listing, lot: number, cents: bigint, megawatts: bigint): bigint {
   const product = lots[lot]?.product;
-  return product?.quantity ? (cents * megawatts * BigInt(product.minutes) + 59n) / 60n : cents;
+  return product?.quantity !== undefined ? (cents * megawatts * BigInt(product.minutes) + 59n) / 60n : cents;
 }
 
 /** Why the tally will find the bid `unopenable` or `over_deposit`, if it will. */

@@ -9,6 +9,7 @@ export interface Auction {
   stage: AuctionInfo["stage"];
   /** The positions of the lots that the exchange has withdrawn. */
   withdrawn?: number[];
+  changes?: { amendments: number; amended: { lot: number; mw: number }[]; curtailedAt: string[] };
   reason?: string;
 }
 
@@ -175,6 +176,7 @@ export interface Award {
   askedMw: number;
   wonMw: number;
   charge: string;
+  curtailed?: { leftMw: number; refund: string };
   bids: { slot: Hex }[];
 }
 

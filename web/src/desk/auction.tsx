@@ -12,6 +12,10 @@ const STAGES = { open: "open", closed: "closed", unlocked: "closed", settled: "s
 
 export const hasEnded = ({ stage }: Auction) => stage === "settled" || stage === "cancelled";
 
+/** It rises with each withdrawal of lots, amendment and curtailment. */
+export const lotChanges = ({ withdrawn, changes }: Auction) =>
+  (withdrawn?.length ?? 0) + (changes?.amendments ?? 0) + (changes?.curtailedAt.length ?? 0);
+
 /**
  * Once shown, an auction stays until the trader picks another, across reloads too. Between two open ones it never guesses.
  *
@@ -42,7 +46,7 @@ export function cancelledBefore(auction: Auction, auctions: Auction[]): Auction[
 }
 
 /**
- * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again, or lost a lot. Every
+ * Whether the validators have a quorum. It calls `onNews` when one says that an auction was cancelled or listed again, or that its lots have changed. Every
  * second question is about the auction that is shown, and the rest are about the other open ones in turn.
  */
 export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNews: () => void): boolean {
@@ -57,8 +61,10 @@ export function useQuorum(shown: Auction | undefined, auctions: Auction[], onNew
   useEffect(() => {
     const latest = value?.latest;
     const known = auctions.find(({ id }) => id === latest?.id);
-    const lostLots = (latest?.withdrawn?.length ?? 0) > (known?.withdrawn?.length ?? 0);
-    if (latest && (!known || lostLots || (latest.stage === "cancelled" && !hasEnded(known)))) {
+    if (
+      latest &&
+      (!known || lotChanges(latest) > lotChanges(known) || (latest.stage === "cancelled" && !hasEnded(known)))
+    ) {
       onNews();
     }
   }, [value]);

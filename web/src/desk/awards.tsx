@@ -27,6 +27,15 @@ const DELIVERED: Column<Award>[] = [
   { heading: "Charge", numeric: true, cell: ({ charge }) => amount(charge) },
 ];
 
+const CURTAILED: Column<Award>[] = [
+  {
+    heading: "MW left",
+    numeric: true,
+    cell: ({ wonMw, curtailed }) => (wonMw > 0 ? number(curtailed?.leftMw ?? wonMw) : "–"),
+  },
+  { heading: "Refund", numeric: true, cell: ({ curtailed }) => (curtailed ? amount(curtailed.refund) : "–") },
+];
+
 export function Awards({ awards, bids, terms }: { awards: Award[]; bids: OwnBid[]; terms: Terms }) {
   if (awards.length === 0) {
     return bids.length > 0 ? (
@@ -38,6 +47,7 @@ export function Awards({ awards, bids, terms }: { awards: Award[]; bids: OwnBid[
   const slots = new Set(bids.map(({ slot }) => slot));
   const rows = isDelivered ? awards : awards.filter((award) => !award.bids.some(({ slot }) => slots.has(slot)));
   const charged = money(sum(awards.map(({ charge }) => cents(charge))));
+  const refunds = awards.flatMap(({ curtailed }) => (curtailed ? [cents(curtailed.refund)] : []));
   return (
     <>
       <Notice tone="good">
@@ -45,11 +55,17 @@ export function Awards({ awards, bids, terms }: { awards: Award[]; bids: OwnBid[
         {count(awards.length, "lot")} and were charged {charged}.
         {terms.takesDeposits && " The rest of your deposits is free again."}
       </Notice>
+      {refunds.length > 0 && (
+        <Notice tone="wait">
+          The exchange has curtailed {count(refunds.length, "lot")} that you won on, which refunds {money(sum(refunds))}
+          .
+        </Notice>
+      )}
       {rows.length > 0 && (
         <Table
           title={isDelivered ? "Your awards" : "Won by bids that are not listed below"}
           rows={rows}
-          columns={isDelivered ? DELIVERED : [LOT, PRICE]}
+          columns={isDelivered ? [...DELIVERED, ...(refunds.length > 0 ? CURTAILED : [])] : [LOT, PRICE]}
           search={{ label: "Search these lots", text: ({ lot }) => `${lot.name} ${lot.product?.border ?? ""}` }}
         />
       )}

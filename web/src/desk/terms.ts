@@ -19,7 +19,7 @@ export function useTerms(auction: Auction): Terms {
     const lots = listing?.lots ?? [];
     return {
       lots: lots.map(({ name }) => name),
-      divisible: new Set(lots.filter(({ product }) => product?.quantity).map(({ name }) => name)),
+      divisible: new Set(lots.filter(({ product }) => product?.quantity !== undefined).map(({ name }) => name)),
       takesDeposits: listing?.rules?.collateral !== "limit",
     };
   }, [listing]);

@@ -3,9 +3,10 @@ import { useState } from "preact/hooks";
 import { count, message } from "../ui/format.ts";
 import { usePoll, useWhenChanged } from "../ui/hooks.ts";
 import { Notice } from "../ui/parts.tsx";
+import { Amended } from "./amended.tsx";
 import { Answer } from "./answer.tsx";
 import { type Auction, auctionApi, isOutage, type OwnBid, type Waiting, waits } from "./api.ts";
-import { useIsPastClose } from "./auction.tsx";
+import { hasEnded, lotChanges, useIsPastClose } from "./auction.tsx";
 import { Awards } from "./awards.tsx";
 import { Bids } from "./bids.tsx";
 import { Change } from "./change.tsx";
@@ -121,7 +122,7 @@ export function Trading({ auction, clockAheadMs, outage, barred, backlog, change
   const mayChange = bidding || (auction.stage === "open" && clockAheadMs === undefined);
   const settled = auction.stage === "settled";
   const askAwards = async () => (settled ? auctionApi(auction.id).awards() : null);
-  const won = usePoll(`${auction.id} ${settled}`, askAwards, RETRY_MS, () => true);
+  const won = usePoll(`${auction.id} ${settled} ${lotChanges(auction)}`, askAwards, RETRY_MS, () => true);
   const bids = statement?.bids ?? [];
 
   // Its new preview says the same, unless that is clean because the bids had changed.
@@ -139,6 +140,7 @@ export function Trading({ auction, clockAheadMs, outage, barred, backlog, change
           validators have recorded the close.
         </Notice>
       )}
+      {!hasEnded(auction) && <Amended auction={auction} terms={terms} />}
       {sent
         .filter((each) => !isWaiting(each) && !isRetried(each))
         .map((each) => (

@@ -1,5 +1,6 @@
 package gavel.cli;
 
+import gavel.protocol.market.Capacity;
 import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -31,16 +32,16 @@ public final class Words {
     }
 
     /** What a listing offers and on which rules, unless it is a plain one. */
-    public static Optional<String> market(Listing listing) {
+    public static Optional<String> market(Listing listing, Capacity capacity) {
         long offeredMw =
-                listing.lots().stream().mapToLong(Listing.Lot::offeredMw).sum();
+                listing.lots(capacity).stream().mapToLong(Listing.Lot::offeredMw).sum();
         MarketRules rules = listing.market();
-        if (offeredMw == 0 && rules.equals(MarketRules.DEFAULT)) {
+        if (!listing.hasDivisibleLots() && rules.equals(MarketRules.DEFAULT)) {
             return Optional.empty();
         }
         return Optional.of("%sTies: %s. Collateral: %s.%s"
                 .formatted(
-                        offeredMw == 0 ? "" : "It lists " + offeredMw + " MW, at prices for each MWh. ",
+                        !listing.hasDivisibleLots() ? "" : "It lists " + offeredMw + " MW, at prices for each MWh. ",
                         rules.ties().name().toLowerCase(Locale.ROOT),
                         rules.collateral().name().toLowerCase(Locale.ROOT),
                         listing.isConfidential() ? " Its rows are confidential." : ""));

@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.protocol.market.Capacity;
 import gavel.client.ask.Figures;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
@@ -128,6 +129,11 @@ public final class Exchange {
     public UrgentOrder withdrawLots(Digest auction, Collection<Integer> lots) {
         return urgently(new Instruction.WithdrawLots(
                 auction, lots.stream().distinct().sorted().toList()));
+    }
+
+    /** Changes what divisible lots offer, under the same conditions. All bids stand. */
+    public UrgentOrder amend(Digest auction, Collection<Capacity.Level> lots) {
+        return urgently(new Instruction.Amend(auction, Capacity.Level.merge(List.of(), lots)));
     }
 
     /** Bars an account, also from the open auctions that its {@link Outcome.Barred} says it reached. */

@@ -1,5 +1,7 @@
 package gavel.protocol;
 
+import java.util.ArrayList;
+import gavel.protocol.market.Capacity;
 import gavel.protocol.market.Delivery;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
@@ -56,13 +58,18 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
             return new Lot(name, Optional.of(delivered), deposit, lowest, highest);
         }
 
-        /** 0 for a lot that is sold whole. */
+        /** As listed, which an amendment may have changed. It is also 0 for a lot that is sold whole. */
         public int offeredMw() {
             return product.flatMap(Product::quantity).orElse(0);
         }
 
+        /** The same divisible lot with another offer. */
+        public Lot offering(int mw) {
+            return with(product.orElseThrow().offering(mw));
+        }
+
         public boolean isDivisible() {
-            return offeredMw() > 0;
+            return product.isPresent() && product.get().quantity().isPresent();
         }
 
         /** Whether a bid on it may have this quantity, where 0 is none. Any other bid counts as one that does not open. */
@@ -119,6 +126,13 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
 
     public boolean hasDivisibleLots() {
         return lots.stream().anyMatch(Lot::isDivisible);
+    }
+
+    /** Its lots, each with what it offers after these amendments. */
+    public List<Lot> lots(Capacity capacity) {
+        List<Lot> amended = new ArrayList<>(lots);
+        capacity.amended().forEach(it -> amended.set(it.lot(), lots.get(it.lot()).offering(it.mw())));
+        return List.copyOf(amended);
     }
 
     /** The auction id. The cluster's id covers the key, its epoch and the shard count. */

@@ -76,6 +76,10 @@ public final class Decimals {
 
     /** The same for a whole number from 1 to {@code most}, which may be followed by its unit. */
     public static int whole(String text, String unit, int most) {
+        return whole(text, unit, 1, most);
+    }
+
+    static int whole(String text, String unit, int least, int most) {
         if (BARE_COUNT.matcher(text).matches() && Integer.parseInt(text) <= most) {
             return Integer.parseInt(text);
         }
@@ -95,8 +99,8 @@ public final class Decimals {
                         text, digits, larger -> larger.toPlainString() + " for thousands, or give no decimals"))
                 .filter(number -> number.scale() <= 0)
                 .orElseThrow(() -> notWhole(text, unit));
-        if (value.signum() == 0 || value.compareTo(BigDecimal.valueOf(most)) > 0) {
-            throw refusal(text, "is not from 1 to " + most + " " + unit);
+        if (value.compareTo(BigDecimal.valueOf(least)) < 0 || value.compareTo(BigDecimal.valueOf(most)) > 0) {
+            throw refusal(text, "is not from " + least + " to " + most + " " + unit);
         }
         return value.intValueExact();
     }

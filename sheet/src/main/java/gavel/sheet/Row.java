@@ -97,8 +97,17 @@ public final class Row {
         return optionalWhole(column, "MW", Product.MAX_MW);
     }
 
+    /** A lot may offer 0 MW, though no bid may ask for that. */
+    public Optional<Integer> optionalOffer(String column) {
+        return optionalWhole(column, "MW", 0, Product.MAX_MW);
+    }
+
     /** A whole number from 1 to {@code most}, which the cell may follow with its unit. */
     public Optional<Integer> optionalWhole(String column, String unit, int most) {
+        return optionalWhole(column, unit, 1, most);
+    }
+
+    private Optional<Integer> optionalWhole(String column, String unit, int least, int most) {
         if (headedUnits.containsKey(column)) {
             throw new Fault(column, "it is headed as euros, but would count as " + unit);
         }
@@ -109,6 +118,7 @@ public final class Row {
                                 ? cell.format().count(cell.text(), unit)
                                 : inOnePiece(cell),
                         unit,
+                        least,
                         most));
     }
 

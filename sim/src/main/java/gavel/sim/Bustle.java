@@ -1,7 +1,5 @@
 package gavel.sim;
 
-import static gavel.sim.world.Agenda.MS;
-
 import gavel.sim.cast.Market;
 import gavel.sim.cast.Trader;
 import gavel.sim.check.AuctionWatch;
@@ -22,16 +20,6 @@ import java.util.stream.Stream;
 final class Bustle {
     private static final int LATECOMERS = 3;
     private static final int VISITS = 4;
-    private static final long LOOK_EVERY_NS = 5 * MS;
-
-    private enum Reached {
-        LISTING,
-        RUSH,
-        CLOSE,
-        CUT,
-        CLOSE_ENTRY,
-        END
-    }
 
     private final Market market;
     private final Exchange exchange;
@@ -53,26 +41,7 @@ final class Bustle {
 
     void follow(AuctionWatch auction, Bidding bidding) {
         auctions.put(auction, bidding);
-        stir(auction, Reached.LISTING);
-    }
-
-    private Reached stage(AuctionWatch auction) {
-        long leftNs = auction.sale().closesAtNs() - agenda.nowNs();
-        if (auction.isSettled() || auction.isCancelled()) {
-            return Reached.END;
-        }
-        if (auction.hasACut()) {
-            return auction.isClosed() ? Reached.CLOSE_ENTRY : Reached.CUT;
-        }
-        return leftNs <= 0 ? Reached.CLOSE : leftNs < 1_000 * MS ? Reached.RUSH : Reached.LISTING;
-    }
-
-    private void look(AuctionWatch auction, Reached last) {
-        if (stage(auction) != last) {
-            stir(auction, stage(auction));
-        } else if (last != Reached.END) {
-            agenda.after(LOOK_EVERY_NS, () -> look(auction, last));
-        }
+        Reached.LISTING.follow(auction, agenda, stage -> stir(auction, stage));
     }
 
     private void stir(AuctionWatch auction, Reached stage) {
@@ -80,7 +49,6 @@ final class Bustle {
         for (int left = VISITS; left > 0; left--) {
             agenda.after(dice.spanNs(1, 1_500), () -> visit(dice.pick(fleet.all())));
         }
-        look(auction, stage);
     }
 
     private void order(AuctionWatch auction, Reached stage) {

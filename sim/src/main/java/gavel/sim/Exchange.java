@@ -171,16 +171,25 @@ final class Exchange {
         return new Instruction.Transfer(trader.account(), new Money(deposits * Market.DEPOSIT.cents()));
     }
 
+    /** Gives an order that was signed at another time, with the log's height as it is now. */
+    void order(long atNs, long signedNs, Instruction instruction) {
+        order(atNs, sign(signedNs, witness.logHeight(), instruction));
+    }
+
     private void order(long atNs, Instruction instruction) {
         order(atNs, sign(atNs, instruction));
     }
 
     private Order sign(long atNs, Instruction instruction) {
+        return sign(atNs, Long.MAX_VALUE, instruction);
+    }
+
+    private Order sign(long atNs, long height, Instruction instruction) {
         return Order.sign(
                 keys.cluster(),
                 keys.exchange(),
                 Agenda.EPOCH_NS + atNs + given++,
-                new Order.After(Long.MAX_VALUE, instruction));
+                new Order.After(height, instruction));
     }
 
     private void order(long atNs, Order order) {

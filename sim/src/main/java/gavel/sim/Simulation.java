@@ -127,12 +127,18 @@ public final class Simulation {
         return "seed " + seed + ": " + size + "; " + plot + "; " + nemesis + "; " + network.weather() + "; " + scale
                 + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "")
                 + (hasSmallAllowances() ? "; small allowances" : "")
+                + (hasGridFaults() ? "; grid faults" : "")
                 + (hasUpgrade() ? "; upgrade" : "");
     }
 
     /** One in four of the days with sets. Most accounts then reach their allowance. */
     private boolean hasSmallAllowances() {
         return seed % 12 == 11;
+    }
+
+    /** Half of the days with megawatts. */
+    private boolean hasGridFaults() {
+        return seed % 6 == 2;
     }
 
     private boolean hasUpgrade() {
@@ -226,6 +232,9 @@ public final class Simulation {
                 bidding.sendCommitsAhead();
             }
             bustle.ifPresent(it -> it.follow(auction, bidding));
+            if (hasGridFaults()) {
+                new GridFaults(exchange, agenda, new Dice(seed + sale.closesAtNs())).follow(auction);
+            }
             planReads(auction);
             planBars(auction);
             exchange.withdraw(sale, market.capacity().tripped(sale));

@@ -1,5 +1,6 @@
 package gavel.cli.audit;
 
+import gavel.cli.Words;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
@@ -127,6 +128,15 @@ public final class AuditCommand extends Action {
                                 .collect(Collectors.joining(", ")));
         out.printf("Lots      %d of %d sold%n", totals.sold(), totals.lots());
         out.printf("Money     %s%n", money.describe());
+        Audit.CapacityChanges capacity = totals.capacity();
+        if (capacity.amendedLots() > 0) {
+            out.printf("Amended   %s%n", Words.count(capacity.amendedLots(), "lot"));
+        }
+        if (capacity.curtailments() > 0) {
+            out.printf(
+                    "Curtailed %s by %s, with %s refunded%n",
+                    Words.count(capacity.curtailedLots(), "lot"), Words.count(capacity.curtailments(), "order"), capacity.refunded());
+        }
         out.printf(
                 "Balances  %s%n",
                 money.balancesSigned()

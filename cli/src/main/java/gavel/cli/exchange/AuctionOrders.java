@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.protocol.market.Capacity;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -148,11 +149,17 @@ final class AuctionOrders {
                 throw refusal(client, why);
             });
             makeWay(client, planned);
-            // Until the cancellation, a withdrawal of lots could still be logged.
+            // Until the cancellation, a change of lots could still be logged.
             List<Imports.Offered> lots = forSale(client.reader(), name, rows);
             if (lots.size() < rows.size()) {
                 note("Leaving out %s that you have withdrawn. To offer those again, postpone with --relist."
                         .formatted(Words.count(rows.size() - lots.size(), "lot")));
+            }
+            Set<Imports.Offered> inFile = Set.copyOf(rows);
+            long amended = lots.stream().filter(lot -> !inFile.contains(lot)).count();
+            if (amended > 0) {
+                note("Keeping your amendments of %s. To offer the file's MW, postpone with --relist."
+                        .formatted(Words.count(amended, "lot")));
             }
             Listing listing = new Listing(name, planned.closeNs(), planned.market(), terms(lots));
             List<Money> reserves = lots.stream().map(Imports.Offered::reserve).toList();
@@ -170,7 +177,7 @@ final class AuctionOrders {
                             Words.count(lots.size(), "lot"),
                             Words.time(listing.closeNs()),
                             id));
-            Words.market(listing).ifPresent(this::note);
+            Words.market(listing, Capacity.AS_LISTED).ifPresent(this::note);
             nameValidatorsWithoutIt(client);
             return Exit.OK;
         }
@@ -228,7 +235,7 @@ final class AuctionOrders {
                 description = "Allow a close before the present one. Every bid is still cancelled.")
         private boolean earlier;
 
-        @Option(names = "--relist", description = "Offer the file's withdrawn lots again, without their bids.")
+        @Option(names = "--relist", description = "Offer the lots as the file has them, undoing withdrawals and amendments. Bids on withdrawn lots stay void.")
         private boolean relist;
 
         @Option(
@@ -247,33 +254,15 @@ final class AuctionOrders {
 
         @Override
         List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
-            Set<String> withdrawn = relist ? Set.of() : withdrawnLots(reader, name);
+            LotChanges changes = new LotChanges(reader, relist ? List.of() : listings(Futures.await(reader.auctions()), name));
             List<Imports.Offered> left = lots.stream()
-                    .filter(it -> !withdrawn.contains(it.lot().name()))
+                    .flatMap(lot -> changes.applied(lot).stream())
                     .toList();
             if (left.isEmpty() && !lots.isEmpty()) {
                 throw new IllegalArgumentException(
                         "you have withdrawn every lot of the file. To offer them again, add --relist");
             }
             return left;
-        }
-
-        /** The last listing that had a lot decides, since a second postponement may be given the first listing's file too. */
-        private Set<String> withdrawnLots(Reader reader, String name) {
-            List<AuctionInfo> unsold = listings(Futures.await(reader.auctions()), name).reversed().stream()
-                    .takeWhile(auction -> auction.stage() != Stage.SETTLED)
-                    .toList();
-            Set<String> withdrawn = new HashSet<>();
-            unsold.reversed().stream()
-                    .dropWhile(auction -> auction.withdrawnLots().isEmpty())
-                    .forEach(auction -> {
-                        List<Listing.Lot> lots =
-                                Futures.await(reader.listing(auction.id())).lots();
-                        lots.forEach(lot -> withdrawn.remove(lot.name()));
-                        auction.withdrawnLots()
-                                .forEach(lot -> withdrawn.add(lots.get(lot).name()));
-                    });
-            return withdrawn;
         }
 
         @Override

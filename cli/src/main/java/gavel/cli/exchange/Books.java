@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -144,9 +145,9 @@ final class Books {
             description = "Show or export what each winner was charged. Only a confidential auction needs the key.",
             footer = "  gavel exchange settlement --auction 2027-03-01 --out settlement.csv")
     static final class Settlement extends ExchangeAction {
-        record Charge(String account, int lots, Money charged) {
+        record Charge(String account, int lots, Money charged, Money refunded) {
             Charge plus(Charge other) {
-                return new Charge(account, lots + other.lots, charged.plus(other.charged));
+                return new Charge(account, lots + other.lots, charged.plus(other.charged), refunded.plus(other.refunded));
             }
         }
 
@@ -161,34 +162,45 @@ final class Books {
         @Override
         protected Exit run(Client client) {
             AuctionInfo auction = which.closed(client);
-            Futures.await(client.reader().end(auction.id()));
+            Capacity capacity = Futures.await(client.reader().end(auction.id())).capacity();
             Map<String, Charge> byAccount = new TreeMap<>();
-            sales(new WholeDay(client, auction.id(), this::key))
-                    .forEachOrdered(lot -> lot.forEach((account, charged) ->
-                            byAccount.merge(account, new Charge(account, 1, charged), Charge::plus)));
+            sales(new WholeDay(client, auction.id(), this::key), capacity)
+                    .forEachOrdered(sale -> byAccount.merge(sale.account(), sale, Charge::plus));
             List<Charge> charges = List.copyOf(byAccount.values());
             String total = Words.sum(charges.stream().map(Charge::charged));
             Report<Charge> report = new Report<Charge>()
                     .column("account", Charge::account)
                     .column("lots", Charge::lots)
                     .column("charged", Charge::charged);
+            boolean curtailed = !capacity.curtailed().isEmpty();
+            if (curtailed) {
+                report.column("refunded", Charge::refunded);
+            }
             table.print(
                     this,
                     new Shown(auction.id(), charges, total),
                     table.isText() ? report : report.exportOf(auction.id()),
                     charges,
-                    "%s is settled: %s charged to %s."
-                            .formatted(auction.name(), total, Words.count(charges.size(), "account")));
+                    "%s is settled: %s charged to %s.%s"
+                            .formatted(auction.name(), total, Words.count(charges.size(), "account"),
+                            curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(charges.stream().map(Charge::refunded))) : ""));
             return Exit.OK;
         }
 
         /** For each lot, what its winners pay. Only the rows name those of a divisible lot. */
-        private static Stream<Map<String, Money>> sales(WholeDay day) {
+        private static Stream<Charge> sales(WholeDay day, Capacity capacity) {
             return day.listing().hasDivisibleLots()
-                    ? day.eachLot(LotRows::chargesByWinner)
+                    ? day.eachLot(lot -> sales(lot, capacity)).flatMap(List::stream)
                     : day.result().lots().stream()
                             .flatMap(lot -> lot.winner().stream())
-                            .map(sale -> Map.of(sale.account(), sale.amount()));
+                            .map(sale -> new Charge(sale.account(), 1, sale.amount(), Money.ZERO));
+        }
+
+        private static List<Charge> sales(LotRows lot, Capacity capacity) {
+            Map<String, Money> refunds = lot.refundsByWinner(capacity);
+            return lot.chargesByWinner().entrySet().stream()
+                    .map(won -> new Charge(won.getKey(), 1, won.getValue(), refunds.getOrDefault(won.getKey(), Money.ZERO)))
+                    .toList();
         }
     }
 }

@@ -30,6 +30,8 @@ import picocli.CommandLine.Parameters;
             AuctionOrders.Cancel.class,
             AuctionOrders.Postpone.class,
             WithdrawLotsCommand.class,
+            CapacityOrders.Amend.class,
+            CapacityOrders.Curtail.class,
             Ready.class,
             Books.Settlement.class,
             RowsCommand.class,

@@ -1,5 +1,7 @@
 package gavel.cli.exchange;
 
+import gavel.protocol.market.Curtailment;
+import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.LotColumns;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Mixin;
 final class RowsCommand extends ExchangeAction {
     record Exported(Digest auction, int lots, long rows) {}
 
-    private record Line(LotRows of, RevealedRow row, Money charged) {}
+    private record Line(LotRows of, RevealedRow row, Money charged, Curtailment.Rest rest) {}
 
     @Mixin
     private AuctionOption which;
@@ -42,7 +44,7 @@ final class RowsCommand extends ExchangeAction {
         table.requireRoomForLongTable(this);
         AuctionInfo auction = which.closed(client);
         WholeDay day = new WholeDay(client, auction.id(), this::key);
-        Report<Line> report = columns().exportOf(auction.id());
+        Report<Line> report = columns(auction.capacity()).exportOf(auction.id());
         Exported exported = new Exported(
                 auction.id(),
                 auction.lots(),
@@ -50,7 +52,7 @@ final class RowsCommand extends ExchangeAction {
         try (ProgressBar bar = progress("Verifying rows", exported.rows())) {
             table.writeLong(this, Stream.concat(Stream.of(report.csv(List.of())), day.eachLot(lot -> {
                 bar.stepBy(lot.rows().size());
-                return report.csvRows(lines(lot));
+                return report.csvRows(lines(lot, auction.capacity()));
             })));
         }
         print(
@@ -63,25 +65,30 @@ final class RowsCommand extends ExchangeAction {
         return Exit.OK;
     }
 
-    private static List<Line> lines(LotRows lot) {
+    private static List<Line> lines(LotRows lot, Capacity capacity) {
+List<Curtailment.Rest> rests = lot.rests(capacity);
         List<Money> charges = lot.charges();
         return IntStream.range(0, charges.size())
-                .mapToObj(i -> new Line(lot, lot.rows().get(i), charges.get(i)))
+                .mapToObj(i -> new Line(lot, lot.rows().get(i), charges.get(i), rests.get(i)))
                 .toList();
     }
 
-    private static Report<Line> columns() {
+    private static Report<Line> columns(Capacity capacity) {
         Report<Line> report = new Report<Line>().column("lot", line -> line.row.lot());
         LotColumns.add(report, line -> line.of.lot());
-        return report.column("account", line -> line.row.account())
+        report.column("account", line -> line.row.account())
                 .column("amount", line -> line.row.amount())
                 .column("quantity", line -> line.row.megawatts().map(RevealedRow.Megawatts::quantity))
                 .column("deposit", line -> line.row.deposit())
                 .column("status", line -> line.row.status())
                 .column("filled", line -> line.row.megawatts().map(RevealedRow.Megawatts::filled))
                 .column("price", line -> line.of.result().price())
-                .column("charged", Line::charged)
-                .column("stamp", line -> Words.stamp(line.row.rank().stampNs()))
+                .column("charged", Line::charged);
+        if (!capacity.curtailed().isEmpty()) {
+            report.column("left", line -> line.row.megawatts().map(_ -> line.rest.leftMw()))
+                    .column("refunded", line -> line.rest.refund());
+        }
+        return report.column("stamp", line -> Words.stamp(line.row.rank().stampNs()))
                 .column("slot", line -> line.row.slot())
                 .column("order", line -> line.row.rank())
                 .column("replaces", line -> line.row.replaces());

@@ -1,5 +1,10 @@
 package gavel.cli.exchange;
 
+import java.util.List;
+import gavel.wire.Digest;
+import gavel.sheet.Texts;
+import gavel.protocol.api.AuctionInfo;
+import gavel.cli.Words;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
@@ -43,6 +48,36 @@ abstract class UrgentAction extends ExchangeAction {
      */
     Reader reader(Client client) {
         return hasQuorum ? client.reader() : client.reader().despite(doubt());
+    }
+
+    /** A command's words name one listing for ever, so that no repeat can hit the auction that took its place. */
+    final Digest onlyListing(Client client, String auction) {
+        if (auction.matches("[0-9a-f]{64}")) {
+ return Digest.fromHex(auction);
+}
+        List<AuctionInfo> named;
+        try {
+            named = Futures.await(reader(client).auctions()).stream()
+                    .filter(one -> one.name().equals(auction))
+                    .toList();
+        } catch (ClusterException e) {
+            throw new ClusterException(
+                    false,
+                    e.getMessage() + ". To change its lots all the same, give the auction's id in place of its name");
+        }
+        if (named.isEmpty()) {
+            doubt().throwIfRaised();
+            throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
+        }
+        if (named.size() > 1) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed: this name has been listed more than once, so this command could be a repeat."
+                                    + " For the latest, with its close at %s, give its id in place of its name: %s")
+                            .formatted(
+                                    Words.time(named.getLast().closeNs()),
+                                    named.getLast().id()));
+        }
+        return named.getFirst().id();
     }
 
     /** Waits for the outcome. If the log does not decide, the command ends with what {@code standing} makes of the holders. */

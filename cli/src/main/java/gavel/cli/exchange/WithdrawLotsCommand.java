@@ -48,7 +48,7 @@ final class WithdrawLotsCommand extends UrgentAction {
         if (lots.isEmpty() && borders.isEmpty()) {
             throw new IllegalArgumentException("name the lots to withdraw, or give --border");
         }
-        Digest id = auction.matches("[0-9a-f]{64}") ? Digest.fromHex(auction) : onlyListing(client);
+        Digest id = onlyListing(client, auction);
         Listing listing = Futures.await(client.reader().listing(id));
         SortedSet<Integer> positions = new TreeSet<>(find(listing, "lot", lots, lot -> Optional.of(lot.name())));
         positions.addAll(find(listing, "border", borders, lot -> lot.product().flatMap(Product::border)));
@@ -73,33 +73,6 @@ final class WithdrawLotsCommand extends UrgentAction {
                         Words.count(names.size(), "lot"),
                         listing.name()));
         return Exit.OK;
-    }
-
-    /** A command's words name one listing for ever, so that no repeat can hit the auction that took its place. */
-    private Digest onlyListing(Client client) {
-        List<AuctionInfo> named;
-        try {
-            named = Futures.await(reader(client).auctions()).stream()
-                    .filter(one -> one.name().equals(auction))
-                    .toList();
-        } catch (ClusterException e) {
-            throw new ClusterException(
-                    false,
-                    e.getMessage() + ". To withdraw lots all the same, give the auction's id in place of its name");
-        }
-        if (named.isEmpty()) {
-            doubt().throwIfRaised();
-            throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
-        }
-        if (named.size() > 1) {
-            throw new IllegalArgumentException(
-                    ("nothing was withdrawn: this name has been listed more than once, so this command could be a repeat."
-                                    + " For the latest, with its close at %s, give its id in place of its name: %s")
-                            .formatted(
-                                    Words.time(named.getLast().closeNs()),
-                                    named.getLast().id()));
-        }
-        return named.getFirst().id();
     }
 
     /** The positions of the lots that have one of these names. Each name must have some. */

@@ -1,5 +1,6 @@
 package gavel.cli.trade;
 
+import gavel.protocol.market.Curtailment;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
@@ -172,6 +173,7 @@ public final class AccountCommand {
                 Optional<Long> asked,
                 Optional<Integer> filled,
                 Money charge,
+                Optional<Curtailment.Rest> curtailed,
                 List<Award.Part> bids) {}
 
         record Bill(Digest auction, List<Won> lots, String owed) {}
@@ -187,18 +189,20 @@ public final class AccountCommand {
             AuctionInfo auction = which.closed(client);
             List<Award> won = trader.awards(auction);
             String owed = Words.sum(won.stream().map(Award::charge));
-            Report<Award> report = report(trader.bids(auction).listing());
+            boolean curtailed = won.stream().anyMatch(award -> award.curtailed().isPresent());
+            Report<Award> report = report(trader.bids(auction).listing(), curtailed);
             table.print(
                     this,
                     new Bill(auction.id(), won.stream().map(Winnings::won).toList(), owed),
                     table.isText() ? report : report.exportOf(auction.id()),
                     won,
-                    "%s won %s in %s and owes %s, which settlement takes from its funds."
-                            .formatted(trader.name(), Words.count(won.size(), "lot"), auction.name(), owed));
+                    "%s won %s in %s and owes %s, which settlement takes from its funds.%s"
+                            .formatted(trader.name(), Words.count(won.size(), "lot"), auction.name(), owed,
+curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(won.stream().map(Award::refund))) : ""));
             return Exit.OK;
         }
 
-        private static Report<Award> report(Listing listing) {
+        private static Report<Award> report(Listing listing, boolean curtailed) {
             Report<Award> report =
                     new Report<Award>().column("lot", award -> award.lot().name());
             if (LotColumns.apply(listing)) {
@@ -208,8 +212,12 @@ public final class AccountCommand {
             if (listing.hasDivisibleLots()) {
                 report.column("asked", award -> won(award).asked())
                         .column("filled", award -> won(award).filled())
-                        .column("charge", Award::charge)
-                        .column(
+                        .column("charge", Award::charge);
+                if (curtailed) {
+                    report.column("left", award -> award.curtailed().map(Curtailment.Rest::leftMw).or(() -> won(award).filled()))
+                            .column("refunded", Award::refund);
+                }
+                report.column(
                                 "references",
                                 award -> award.bids().stream()
                                         .map(Award.Part::reference)
@@ -232,6 +240,7 @@ public final class AccountCommand {
                     Optional.of(award.askedMw()).filter(_ -> divisible),
                     Optional.of(award.wonMw()).filter(_ -> divisible),
                     award.charge(),
+award.curtailed(),
                     award.bids());
         }
     }

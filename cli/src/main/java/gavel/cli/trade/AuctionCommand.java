@@ -1,5 +1,6 @@
 package gavel.cli.trade;
 
+import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
@@ -126,7 +127,7 @@ public final class AuctionCommand {
         protected Exit run(Client client) {
             AuctionInfo auction = which.current(client);
             Listing listing = Futures.await(client.reader().listing(auction.id()));
-            List<Listing.Lot> lots = listing.lots();
+            List<Listing.Lot> lots = listing.lots(auction.capacity());
             long clockNs = Futures.await(client.reader().clockNs());
             Report<Listing.Lot> report = new Report<Listing.Lot>()
                     .column("lot", Listing.Lot::name)
@@ -152,7 +153,7 @@ public final class AuctionCommand {
                                     Words.count(lots.size(), "lot"),
                                     Words.time(auction.closeNs()),
                                     state(auction, clockNs),
-                                    Words.market(listing).map(" "::concat).orElse("")));
+                                    Words.market(listing, auction.capacity()).map(" "::concat).orElse("")));
             return Exit.OK;
         }
     }
@@ -180,8 +181,9 @@ public final class AuctionCommand {
                     wait ? client.reader().end(which.awaited(client).id()).join() : which.closed(client);
             Result result = Futures.await(client.reader().result(auction.id())).result();
             Listing listing = Futures.await(client.reader().listing(auction.id()));
+            Capacity capacity = auction.capacity();
             Map<String, Listing.Lot> listed =
-                    listing.lots().stream().collect(Collectors.toMap(Listing.Lot::name, lot -> lot));
+                    listing.lots(capacity).stream().collect(Collectors.toMap(Listing.Lot::name, lot -> lot));
             Function<LotResult, Listing.Lot> terms = lot -> Objects.requireNonNull(listed.get(lot.lot()));
             Report<LotResult> report = new Report<LotResult>()
                     .column("lot", LotResult::lot)
@@ -194,6 +196,11 @@ public final class AuctionCommand {
                 report.column("offered_mw", terms.andThen(AuctionCommand::offeredMw))
                         .column("asked_mw", lot -> lot.cleared().map(LotResult.Cleared::askedMw))
                         .column("sold_mw", lot -> lot.cleared().map(LotResult.Cleared::soldMw));
+            }
+            if (!capacity.curtailed().isEmpty()) {
+                Map<String, Integer> cutMw = capacity.curtailed().stream()
+                        .collect(Collectors.toMap(it -> listing.lots().get(it.lot()).name(), Capacity.Level::mw));
+                report.column("curtailed_to_mw", lot -> Optional.ofNullable(cutMw.get(lot.lot())));
             }
             if (!table.isText()) {
                 if (LotColumns.apply(listing)) {

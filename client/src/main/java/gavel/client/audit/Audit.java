@@ -70,7 +70,10 @@ public record Audit(
      * @param rows how many slots have each status
      */
     public record Totals(
-            long batches, long entries, Map<String, Long> rows, int lots, long sold, Books money, Basis basis) {}
+            long batches, long entries, Map<String, Long> rows, int lots, long sold, Books money, CapacityChanges capacity, Basis basis) {}
+
+    /** The lots that were cleared with amended MW, and the curtailments that the export has. */
+    public record CapacityChanges(int amendedLots, int curtailments, int curtailedLots, String refunded) {}
 
     /** With no earlier audit, so only a cluster's first auction can pass. */
     public static Audit of(Cluster cluster, Export export, Progress progress) {
@@ -133,6 +136,7 @@ public record Audit(
             Iterator<ShardAudit.Bids> shards) {
         List<Tally> tallies = new ArrayList<>();
         Books.Keeper books = new Books.Keeper(day);
+        Curtailments curtailments = new Curtailments(day, export, findings);
         Map<Status, Long> statuses = new EnumMap<>(Status.class);
         long batches = 0;
         long entries = 0;
@@ -143,6 +147,7 @@ public record Audit(
             entries += outcome.entries();
             outcome.rows().rows().forEach(row -> {
                 books.add(row);
+curtailments.add(row);
                 statuses.merge(row.status(), 1L, Long::sum);
             });
         }
@@ -157,7 +162,7 @@ public record Audit(
         statuses.forEach((status, count) -> rows.put(status.toString(), count));
         long sold = lots.stream().filter(lot -> lot.price().isPresent()).count();
         return Optional.of(
-                new Totals(batches, entries, rows, lots.size(), sold, books.close(export, findings), day.basis()));
+                new Totals(batches, entries, rows, lots.size(), sold, books.close(export, findings), curtailments.close(findings), day.basis()));
     }
 
     private static long[] reserves(Settled day, Export export) {

@@ -1,5 +1,6 @@
 package gavel.client.audit;
 
+import gavel.protocol.log.Block;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Names;
@@ -55,6 +56,9 @@ public record Export(Path folder) {
 
     /** The checkpoint that follows the settlement, if there is one. */
     static final Parts<CertifiedCheckpoint> BALANCES = new Parts<>("balances.bin", CertifiedCheckpoint.class);
+
+    /** The blocks that had curtailed the auction by the time of the export. It is left out if none had. */
+    static final Parts<Block> CURTAILMENTS = new Parts<>("curtailments.bin", Block.class);
 
     static final Parts<OpenedChunk> RESERVES = new Parts<>("reserves.keys", OpenedChunk.class);
 

@@ -107,6 +107,11 @@ public final class Exporter {
             copyShard(day, shard);
         }
         export.write(Export.BALANCES, balances(day).stream().toList());
+        if (!ended.capacity().curtailedAt().isEmpty()) {
+            export.write(
+                    Export.CURTAILMENTS,
+                    each(ended.capacity().curtailedAt(), height -> archive.blocks(height, height, credential).join().getFirst()));
+        }
         Export.Manifest manifest = new Export.Manifest(
                 cluster.id(),
                 auction,

@@ -23,7 +23,9 @@ public record Finding(Kind kind, Optional<Digest> slot, String detail) {
         ADDED,
         SHARES,
         WINNER,
-        MONEY;
+        MONEY,
+        /** The exchange ordered a refund that does not follow from the rows. */
+        REFUND;
 
         @Override
         public String toString() {

@@ -41,6 +41,14 @@ public final class Imports {
             List.of("published_price", "published_mw"),
             Imports::offered);
 
+    /** The file of an amendment or a curtailment. It can change nothing else of a lot, so it may have no other column. */
+    public static final Sheet.Layout<NewOffer> OFFERS = new Sheet.Layout<>(
+            List.of("lot", "quantity or offered_mw"),
+            List.of(),
+            row -> new NewOffer(row.lot("lot"), offer(row).orElseThrow(() -> Row.empty("quantity"))));
+
+    public record NewOffer(String lot, int mw) {}
+
     /** A lot with its secret reserve. */
     public record Offered(Listing.Lot lot, Money reserve) {
         @Override
@@ -80,11 +88,15 @@ public final class Imports {
         return new Offered(lot, Money.ZERO);
     }
 
-    private static Optional<Product> product(Row row) {
+    private static Optional<Integer> offer(Row row) {
         if (row.hasColumn("quantity") && row.hasColumn("offered_mw")) {
             throw new IllegalArgumentException("quantity and offered_mw are two names for one column: keep one");
         }
-        Optional<Integer> quantity = row.optionalMegawatts(row.hasColumn("quantity") ? "quantity" : "offered_mw");
+        return row.optionalOffer(row.hasColumn("quantity") ? "quantity" : "offered_mw");
+    }
+
+    private static Optional<Product> product(Row row) {
+        Optional<Integer> quantity = offer(row);
         Optional<Integer> minutes = row.optionalWhole("minutes", "min", Product.MAX_MINUTES);
         Optional<String> start =
                 row.text("delivery_start", text -> Times.parse(text).toString());

@@ -1,5 +1,6 @@
 package gavel.client.read;
 
+import java.util.function.IntPredicate;
 import gavel.client.Client;
 import gavel.client.Credential;
 import gavel.client.Futures;
@@ -52,18 +53,26 @@ public final class WholeDay {
 
     /** What {@code work}, which runs on several threads, makes of each lot, in the listing's order. */
     public <T> Stream<T> eachLot(Function<LotRows, T> work) {
-        return runs().stream()
+        return eachLot(_ -> true, work);
+    }
+
+    /** The same for just the lots at some positions. */
+    public <T> Stream<T> eachLot(IntPredicate wanted, Function<LotRows, T> work) {
+        return runs(wanted).stream()
                 .gather(Gatherers.mapConcurrent(
                         RUNS_AT_ONCE, run -> read(run).map(work).toList()))
                 .flatMap(List::stream);
     }
 
-    private List<Run> runs() {
+    private List<Run> runs(IntPredicate wanted) {
         List<Run> runs = new ArrayList<>();
         long rows = 0;
         for (int first = 0, lot = 0; lot < result.lots().size(); lot++) {
             rows += result.lots().get(lot).rows() + 1;
-            if (rows >= ROWS_IN_RUN || lot == result.lots().size() - 1) {
+            if (!wanted.test(lot)) {
+                first = lot + 1;
+                rows = 0;
+            } else if (rows >= ROWS_IN_RUN || lot == result.lots().size() - 1 || !wanted.test(lot + 1)) {
                 runs.add(new Run(first, lot));
                 first = lot + 1;
                 rows = 0;
@@ -82,7 +91,7 @@ public final class WholeDay {
                 .collect(Collectors.groupingBy(RevealedRow::lot));
         return IntStream.rangeClosed(run.first(), run.last()).mapToObj(position -> {
             Listing.Lot lot = listing.lots().get(position);
-            return new LotRows(lot, result.lots().get(position), byLot.getOrDefault(lot.name(), List.of()));
+            return new LotRows(position, lot, result.lots().get(position), byLot.getOrDefault(lot.name(), List.of()));
         });
     }
 }

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 final class Catalogue {
     private static final Comparator<AuctionInfo> PROGRESS = Comparator.comparing(Catalogue::isSettled)
             .thenComparing(AuctionInfo::stage)
-            .thenComparingInt(auction -> auction.withdrawnLots().size());
+            .thenComparingInt(auction -> auction.withdrawnLots().size())
+            .thenComparingInt(auction -> auction.capacity().version());
 
     private final Journal journal;
     private final Map<Digest, AuctionInfo> auctions = new HashMap<>();

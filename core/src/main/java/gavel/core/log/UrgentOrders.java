@@ -59,7 +59,9 @@ final class UrgentOrders {
         return held.stream()
                 .anyMatch(other -> other.instruction().equals(order.instruction())
                         && other.issuedNs() <= order.issuedNs()
-                        && height(other) >= height(order));
+                        && other.height() >= order.height()
+// Another amendment may lie between the two.
+&& (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
     }
 
     /** The block that a leader proposes before any other. */
@@ -147,9 +149,9 @@ final class UrgentOrders {
                 .isPresent();
     }
 
-    /** A cancellation of any age would end a withdrawal of lots, which a postponement would then list again. */
+    /** A cancellation of any age would end a change of lots, which a postponement would then list as they were. */
     private static boolean cancelsItsAuction(Body body, Order order) {
-        return order.instruction() instanceof Instruction.WithdrawLots lots
+        return order.instruction() instanceof Instruction.OnOpenLots lots
                 && body.order()
                         .filter(other -> other.instruction() instanceof Instruction.Cancel cancel
                                 && cancel.auction().equals(lots.auction()))
@@ -158,7 +160,7 @@ final class UrgentOrders {
 
     /** While this process is behind the order's signer, a readmission that it lacks can make the order seem a repeat. */
     private boolean mayYetTakeEffect(Order order) {
-        return !order.isRetired() && ledger.wants(order) && ledger.height() < height(order);
+        return !order.isRetired() && ledger.wants(order) && ledger.height() < order.height();
     }
 
     private boolean takesEffect(Order order) {
@@ -167,9 +169,5 @@ final class UrgentOrders {
         }
         Outcome outcome = ledger.judge(order);
         return !outcome.isRepeat() && !(outcome instanceof Outcome.Refused);
-    }
-
-    private static long height(Order order) {
-        return ((Order.After) order.content()).height();
     }
 }

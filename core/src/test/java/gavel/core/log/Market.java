@@ -1,5 +1,8 @@
 package gavel.core.log;
 
+import java.util.TreeMap;
+import gavel.protocol.tally.Charges;
+import gavel.protocol.market.Product;
 import gavel.core.TestCluster;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.VerifyingKey;
@@ -43,6 +46,7 @@ final class Market {
     final TestCluster keys;
     final Cluster cluster;
     private final Map<String, Long> closes = new HashMap<>();
+    private final Map<String, List<Listing.Lot>> lots = new HashMap<>();
     private long issuedNs;
 
     Market(TestCluster keys) {
@@ -112,13 +116,20 @@ final class Market {
 
     Instruction.ListAuction list(String name) {
         Sealer sealer = new Sealer(cluster, id(name));
-        return new Instruction.ListAuction(listing(name), sealer.reserves(List.of(Money.ZERO), new Random(1)));
+        return new Instruction.ListAuction(listing(name), sealer.reserves(Collections.nCopies(listing(name).lots().size(), Money.ZERO), new Random(1)));
     }
 
     /** Otherwise all close together, and so in the order listed. */
     Instruction.ListAuction list(String name, long closeNs) {
         closes.put(name, closeNs);
         return list(name);
+    }
+
+    /** Its first two lots offer 100 MW each, and the third is sold whole. */
+    Instruction.ListAuction listMegawatts(String name, long closeNs) {
+        Product product = Product.megawatts(100, 60);
+        lots.put(name, List.of(Listing.Lot.named("a").with(product), Listing.Lot.named("b").with(product), Listing.Lot.named("lot")));
+        return list(name, closeNs);
     }
 
     Digest id(String name) {
@@ -159,8 +170,17 @@ final class Market {
                 new CertifiedResult(result, certify(0, result.summary().statement())), stored));
     }
 
+    /** In a cluster of one shard, it charges the first account for megawatts. */
+    Command.Settle settleMegawatts(String name, long cents) {
+        Result result = new Result(id(name), List.of(Digest.ZERO), List.of());
+        Optional<Charges> charges = Optional.of(Charges.of(new TreeMap<>(Map.of(0, new Money(cents)))));
+        Certificate stored = certify(0, RowsStored.statement(id(name), Digest.ZERO, charges));
+        return new Command.Settle(new Settlement(
+                new CertifiedResult(result, new Certificate(List.of())), charges.map(List::of), List.of(stored)));
+    }
+
     private Listing listing(String name) {
-        return new Listing(name, closes.getOrDefault(name, 1L), List.of(Listing.Lot.named("lot")));
+        return new Listing(name, closes.getOrDefault(name, 1L), lots.getOrDefault(name, List.of(Listing.Lot.named("lot"))));
     }
 
     /** The orders that give the final state of this cluster's ledger to the next. */

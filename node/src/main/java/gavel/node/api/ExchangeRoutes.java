@@ -12,8 +12,8 @@ import java.util.Optional;
 
 /** What tells the exchange where its urgent orders, listings and payouts stand. */
 final class ExchangeRoutes {
-    /** The largest withdraws every lot of an auction. */
-    private static final int URGENT_BYTES = 1024 + Integer.BYTES * Listing.MAX_LOTS;
+    /** The largest amends every lot of an auction. */
+    private static final int URGENT_BYTES = 4096 + 2 * Integer.BYTES * Listing.MAX_LOTS_WITH_PRODUCTS;
 
     private final Backend backend;
     private final AuctionRoutes auctions;

@@ -1,5 +1,6 @@
 package gavel.protocol.api;
 
+import gavel.protocol.market.Capacity;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
@@ -17,6 +18,7 @@ import java.util.Optional;
  * listing from anyone.
  *
  * @param edition that of its rules, which never changes. Read it with {@link #rules}
+ * @param changes its amendments and curtailments, if there are any. Read them with {@link #capacity}
  * @param withdrawn the positions of the lots that the exchange has taken out, in rising order, if there are any
  * @param reason why the exchange cancelled it
  */
@@ -26,6 +28,7 @@ public record AuctionInfo(
         long closeNs,
         @Added Optional<Edition> edition,
         int lots,
+        @Added Optional<Capacity> changes,
         Stage stage,
         @Added Optional<List<Integer>> withdrawn,
         Optional<String> reason) {
@@ -36,7 +39,7 @@ public record AuctionInfo(
     }
 
     public AuctionInfo(Digest id, String name, long closeNs, int lots, Stage stage, Optional<String> reason) {
-        this(id, name, closeNs, Edition.NEWEST.field(), lots, stage, Optional.empty(), reason);
+        this(id, name, closeNs, Edition.NEWEST.field(), lots, Optional.empty(), stage, Optional.empty(), reason);
     }
 
     /** Of an auction that the ledger has listed. */
@@ -49,6 +52,7 @@ public record AuctionInfo(
                     ended.closeNs(),
                     ledger.rules(ended).field(),
                     ended.lots(),
+ended.changes(),
                     ended.stage(),
                     ended.withdrawn(),
                     ended.cancelled());
@@ -63,6 +67,7 @@ public record AuctionInfo(
                 listing.closeNs(),
                 auction.rules().field(),
                 listing.lots().size(),
+auction.capacity().field(),
                 auction.stage(),
                 Ended.unlessEmpty(auction.withdrawnLots()),
                 Optional.empty());
@@ -73,7 +78,7 @@ public record AuctionInfo(
     }
 
     public AuctionInfo under(Edition rules) {
-        return new AuctionInfo(id, name, closeNs, rules.field(), lots, stage, withdrawn, reason);
+        return new AuctionInfo(id, name, closeNs, rules.field(), lots, changes, stage, withdrawn, reason);
     }
 
     /** Whether the exchange has taken out the lot at this position in the listing. */
@@ -83,6 +88,11 @@ public record AuctionInfo(
 
     public List<Integer> withdrawnLots() {
         return withdrawn.orElse(List.of());
+    }
+
+    /** A curtailment can change this even after the auction has ended. */
+    public Capacity capacity() {
+        return changes.orElse(Capacity.AS_LISTED);
     }
 
     public boolean hasEnded() {

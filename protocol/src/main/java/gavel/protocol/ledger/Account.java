@@ -131,6 +131,10 @@ public record Account(
         return new Account(name, deposit, terms, balance.minus(amount), payouts, charged.plus(amount), paidOut);
     }
 
+    Account refund(Money amount) {
+        return new Account(name, deposit, terms, balance.plus(amount), payouts, charged.minus(amount), paidOut);
+    }
+
     Account withPayout(Payout payout) {
         return new Account(name, deposit, terms, balance, appended(payouts, payout), charged, paidOut);
     }

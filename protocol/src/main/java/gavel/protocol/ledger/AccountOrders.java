@@ -55,6 +55,13 @@ final class AccountOrders {
         return ruling();
     }
 
+    /** As with a credit, a waiting payout does not make up from it what charges took. */
+    Ruling refund(List<Transfer> refunds) {
+        refunds.forEach(refund ->
+                put(get(refund.account()).withPayoutsCutToBalance().refund(refund.amount())));
+        return ruling();
+    }
+
     Ruling payOut(List<Transfer> transfers, int firstUnsettled) {
         for (Transfer transfer : transfers) {
             Account account = get(transfer.account());

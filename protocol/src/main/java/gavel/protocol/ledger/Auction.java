@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.market.Capacity;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Edition;
@@ -42,6 +43,9 @@ public final class Auction {
 
     private volatile List<Integer> withdrawnLots = List.of();
 
+    private Amendments amendments;
+    private volatile Capacity capacity = Capacity.AS_LISTED;
+
     private @Nullable CloseEntry closeEntry;
     private @Nullable Unlock unlock;
     private @Nullable Settlement settlement;
@@ -62,6 +66,7 @@ public final class Auction {
         this.hasLines = hasLines;
         this.rules = rules;
         this.terms = terms;
+        this.amendments = new Amendments(id, 0, List.of());
         this.bidders = accounts.live(number, id);
     }
 
@@ -167,6 +172,25 @@ public final class Auction {
     /** Those lots, in rising order. */
     public List<Integer> withdrawnLots() {
         return withdrawnLots;
+    }
+
+    /** Its amendments, which can come until the first cut. Safe on any thread. */
+    public Capacity capacity() {
+        return capacity;
+    }
+
+    /** What the lot at this position offers after those. */
+    public int offeredMw(int lot) {
+        return capacity.amendedMw(lot).orElseGet(() -> listing().lots().get(lot).offeredMw());
+    }
+
+    Amendments amendments() {
+        return amendments;
+    }
+
+    void amend(Amendments all) {
+        amendments = all;
+        capacity = all.capacity();
     }
 
     void withdraw(List<Integer> lots) {

@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.market.Capacity;
 import gavel.protocol.Edition;
 import gavel.wire.Digest;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Every auction that a ledger has listed: whole while it is unsettled, and as a short record once it has ended. */
 final class Auctions {
@@ -23,8 +23,9 @@ final class Auctions {
     private final LongSupplier upgradedAt;
     private final LongFunction<Edition> rulesAt;
     private final SequencedMap<Digest, Auction> unsettled = new LinkedHashMap<>();
-    private final Map<Digest, Ended> ended = new HashMap<>();
+    private final Map<Digest, Integer> endedPlaces = new HashMap<>();
     private final List<Ended> endedInOrder = new ArrayList<>();
+    private final Map<Digest, Refunds> refunds = new LinkedHashMap<>();
     private long linesAt;
 
     /**
@@ -46,13 +47,18 @@ final class Auctions {
         return Optional.ofNullable(unsettled.get(id));
     }
 
+    /** The unsettled auction that an order names, or else its refusal. */
+    Auction require(Digest id) {
+        return unsettled(id).orElseThrow(() -> new RefusedException(Refusal.UNKNOWN_AUCTION, id.toString()));
+    }
+
     /** A view, in the order in which they ended. */
     List<Ended> ended() {
         return Collections.unmodifiableList(endedInOrder);
     }
 
     Optional<Ended> ended(Digest id) {
-        return Optional.ofNullable(ended.get(id));
+        return Optional.ofNullable(endedPlaces.get(id)).map(endedInOrder::get);
     }
 
     /** The cancelled auction whose place this one took, if there is one. */
@@ -97,12 +103,43 @@ final class Auctions {
         return auction.hasLines() && issuedNs < closeNs && !hasCutOne(other -> other == closeNs);
     }
 
-    int withdrawnLots() {
-        return Stream.concat(
-                        unsettled().stream().map(Auction::withdrawnLots),
-                        endedInOrder.stream().map(Ended::withdrawnLots))
-                .mapToInt(List::size)
+    /** How many rows it keeps about withdrawals, amendments and curtailments. */
+    int changedLots() {
+        return unsettled().stream()
+                        .mapToInt(it -> it.withdrawnLots().size() + rows(it.capacity()))
+                        .sum()
+                + endedInOrder.stream()
+                        .mapToInt(it -> it.withdrawnLots().size() + rows(it.capacity()))
+                        .sum();
+    }
+
+    private static int rows(Capacity capacity) {
+        return capacity.amended().size() + capacity.curtailed().size() + capacity.curtailedAt().size();
+    }
+
+    List<Amendments> amendments() {
+        return unsettled().stream()
+                .map(Auction::amendments)
+                .filter(it -> it.orders() > 0)
+                .toList();
+    }
+
+    List<Refunds> refunds() {
+        return List.copyOf(refunds.values());
+    }
+
+    Optional<Refunds> refunds(Digest id) {
+        return Optional.ofNullable(refunds.get(id));
+    }
+
+    long refundBytes() {
+        return refunds.values().stream()
+                .mapToLong(it -> it.paid().packed().array().length)
                 .sum();
+    }
+
+    void record(Refunds all) {
+        refunds.put(all.auction(), all);
     }
 
     /** A listing has a block to itself, so heights give the order listed. */
@@ -131,11 +168,19 @@ final class Auctions {
                     .computeIfAbsent(open.id(), id -> newAuction(id, open.number(), open.listedAt(), open.terms()))
                     .restore(open);
         }
+        snapshot.v6().ifPresent(v6 -> {
+            v6.amendments().forEach(all -> unsettled(all.auction()).ifPresent(auction -> auction.amend(all)));
+            v6.refunds().forEach(this::record);
+        });
     }
 
+    /** A curtailment replaces the record, which keeps its place. */
     void record(Ended end) {
-        if (ended.put(end.id(), end) == null) {
+        Integer place = endedPlaces.putIfAbsent(end.id(), endedInOrder.size());
+        if (place == null) {
             endedInOrder.add(end);
+        } else {
+            endedInOrder.set(place, end);
         }
         Auction auction = unsettled.remove(end.id());
         if (auction != null) {
@@ -145,7 +190,7 @@ final class Auctions {
 
     /** How many auctions have been listed, and so the number of the next. */
     int count() {
-        return unsettled.size() + ended.size();
+        return unsettled.size() + endedInOrder.size();
     }
 
     int firstUnsettled() {

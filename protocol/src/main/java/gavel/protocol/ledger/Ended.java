@@ -1,5 +1,6 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.market.Capacity;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.List;
@@ -16,12 +17,19 @@ public record Ended(
         Digest id,
         String name,
         long closeNs,
+        @Added Optional<Capacity> changes,
         int lots,
         long listedAt,
         long base,
         long endedAt,
         @Added Optional<List<Integer>> withdrawn,
         Optional<String> cancelled) {
+    public Ended {
+        if (lots < 0) {
+            throw new IllegalArgumentException("an auction of " + lots + " lots");
+        }
+    }
+
     /** An auction with no withdrawn lots keeps the encoding that it always had. */
     public static Optional<List<Integer>> unlessEmpty(List<Integer> withdrawnLots) {
         return Optional.of(withdrawnLots).filter(lots -> !lots.isEmpty());
@@ -30,6 +38,14 @@ public record Ended(
     /** The positions of the lots that the exchange took out, in rising order. */
     public List<Integer> withdrawnLots() {
         return withdrawn.orElse(List.of());
+    }
+
+    public Capacity capacity() {
+        return changes.orElse(Capacity.AS_LISTED);
+    }
+
+    Ended with(Capacity capacity) {
+        return new Ended(id, name, closeNs, capacity.field(), lots, listedAt, base, endedAt, withdrawn, cancelled);
     }
 
     public Stage stage() {

@@ -1,5 +1,7 @@
 package gavel.protocol.ledger;
 
+import gavel.protocol.tally.RowsStored;
+import gavel.protocol.market.Capacity;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
@@ -48,6 +50,8 @@ public sealed interface Instruction extends Order.Content {
             case Revoke revoke -> Drop.keys(revoke.account()).topic();
             case Cancel cancel -> Drop.cancellations(cancel.auction()).topic();
             case WithdrawLots lots -> TOPIC.hash("lots", lots);
+            case Amend amend -> TOPIC.hash("amendment", amend);
+            case Curtail curtail -> TOPIC.hash("curtailment", curtail.auction());
             case Allow _ -> TOPIC.hash("allowances");
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
@@ -60,7 +64,7 @@ public sealed interface Instruction extends Order.Content {
     /** Whether it races an auction's cuts, so that validators hold it and put it first. */
     default boolean isUrgent() {
         return this instanceof Cancel
-                || this instanceof WithdrawLots
+                || this instanceof OnOpenLots
                 || this instanceof Revoke
                 || (this instanceof Suspend it && it.suspended());
     }
@@ -260,15 +264,46 @@ public sealed interface Instruction extends Order.Content {
         }
     }
 
+    /** It changes what one auction sells, and so must come before that one's close. */
+    sealed interface OnOpenLots extends Instruction {
+        Digest auction();
+    }
+
     /**
      * Takes lots out of an open auction for good. Their bids count for nothing, and all others stand.
      *
      * @param lots positions in the listing
      */
     @Tag(20)
-    record WithdrawLots(Digest auction, List<Integer> lots) implements Instruction {
+    record WithdrawLots(Digest auction, List<Integer> lots) implements OnOpenLots {
         public WithdrawLots {
             lots = rows(lots);
+        }
+    }
+
+    /** Changes what divisible lots of an open auction offer. All bids stand. */
+    @Tag(21)
+    record Amend(Digest auction, List<Capacity.Level> lots) implements OnOpenLots {
+        public Amend {
+            lots = Capacity.Level.rising(rows(lots));
+        }
+    }
+
+    /**
+     * Cuts the awards of a settled auction's lots, by the rule of {@link gavel.protocol.market.Curtailment}. The result stays as it was signed.
+     *
+     * @param earlier how many curtailments the auction had when the refunds were worked out
+     * @param refunds what this one adds to theirs
+     * @param charged the settlement's proof of what each account was charged, which the ledger does not keep
+     */
+    @Tag(22)
+    record Curtail(
+            Digest auction, int earlier, List<Capacity.Level> lots, List<Transfer> refunds, List<RowsStored> charged)
+            implements Instruction {
+        public Curtail {
+            lots = Capacity.Level.rising(rows(lots));
+            refunds = refunds.isEmpty() ? List.of() : rows(refunds);
+            charged = List.copyOf(charged);
         }
     }
 

@@ -31,8 +31,8 @@ public final class Ledger {
     public static final int MAX_UNSETTLED = 8;
     public static final int MAX_AUCTIONS = 100_000;
 
-    /** In all auctions together, since the ledger keeps them for good. */
-    public static final int MAX_WITHDRAWN_LOTS = 500_000;
+    /** Those withdrawn, amended or curtailed in all auctions together, since the ledger keeps them for good. */
+    public static final int MAX_CHANGED_LOTS = 500_000;
 
     private record Judged(Order order, Ruling ruling) {}
 
@@ -172,7 +172,7 @@ public final class Ledger {
     /** Whether the order's date lets it void entries in an auction that closed before this time. */
     public boolean reachesBack(Order order, long timeNs) {
         Stream<Auction> concerned = switch (order.instruction()) {
-            case Instruction.WithdrawLots lots -> auction(lots.auction()).stream();
+            case Instruction.OnOpenLots lots -> auction(lots.auction()).stream();
             case Instruction.Cancel _ -> Stream.empty();
             case Instruction other -> auctions.unsettled().stream().filter(_ -> other.isUrgent());
         };
@@ -347,8 +347,10 @@ public final class Ledger {
                         adoptedAt(Edition.V6),
                         orders.oldReferences().image()))
                 .filter(kept -> !kept.isEmpty());
+        Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(auctions.amendments(), auctions.refunds()))
+                .filter(kept -> !kept.isEmpty());
         return new Snapshot(
-                Snapshot.version(payouts(), upgrade, succession.names(), lines, v5),
+                Snapshot.version(payouts(), upgrade, succession.names(), lines, v5, v6),
                 height,
                 accounts.all(),
                 auctions.unsettled().stream().map(Auction::image).toList(),
@@ -360,7 +362,8 @@ public final class Ledger {
                 upgrade,
                 succession.names(),
                 lines,
-                v5);
+                v5,
+                v6);
     }
 
     /**
@@ -466,6 +469,7 @@ public final class Ledger {
                 auction.id(),
                 listing.name(),
                 listing.closeNs(),
+                auction.capacity().field(),
                 listing.lots().size(),
                 auction.listedAt(),
                 checkpointHeight,

@@ -47,6 +47,11 @@ public record Order(long issuedNs, Content content, Signature signature) impleme
         };
     }
 
+    /** How many blocks the log had when it was signed, or 0 if it does not say. */
+    public long height() {
+        return content instanceof After after ? after.height() : 0;
+    }
+
     /** Whether it was signed before the decision of an order that has this date and is in the block at this height. */
     boolean precedes(long otherIssuedNs, long otherHeight) {
         return content instanceof After after ? after.height() < otherHeight : issuedNs < otherIssuedNs;

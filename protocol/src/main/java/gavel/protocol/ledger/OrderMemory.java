@@ -72,10 +72,15 @@ public final class OrderMemory {
         return order.issuedNs() <= forgottenNs;
     }
 
-    /** Whether an order on the same topic has been decided, or may have been, since this one was signed. */
+    /**
+     * Whether an order on the same topic has been decided, or may have been, since this one was signed. {@link Amendments} that take
+     * effect are ordered among themselves, so the same figures may be given twice in one outage with others between.
+     */
     boolean isOvertaken(Order order) {
+        boolean amends = order.instruction() instanceof Instruction.Amend;
         return order.precedes(forgottenNs, forgottenHeight)
-                || !decidedSince(order).isEmpty();
+                || decidedSince(order).stream()
+                        .anyMatch(other -> !(amends && other.outcome() instanceof Outcome.Applied));
     }
 
     /** Whether only bars that took effect have overtaken it. A repeat is none, and so ends every earlier attempt. */

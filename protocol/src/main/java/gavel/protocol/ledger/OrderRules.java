@@ -7,9 +7,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.Roster;
 import gavel.wire.Digest;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** What each of the exchange's orders would do to a ledger as it is now. Nothing changes until a ruling's effect is run. */
@@ -51,6 +49,7 @@ final class OrderRules {
                 "");
         AccountOrders draft = new AccountOrders(accounts, auctions.count());
         Barring barring = new Barring(auctions, accounts, order.issuedNs());
+        LotOrders lotOrders = new LotOrders(ledger, cluster, auctions);
         return switch (instruction) {
             case Instruction.Enrol(var rows) -> draft.enrol(rows);
             case Instruction.Allow(var rows) -> draft.allow(rows);
@@ -87,7 +86,9 @@ final class OrderRules {
             case Instruction.ListAuction terms -> list(terms, true);
             case Instruction.ListAuctionV1 old -> list(old.current(), false);
             case Instruction.Cancel(Digest auction, var _, String reason) -> cancel(auction, reason);
-            case Instruction.WithdrawLots(Digest auction, var lots) -> withdraw(auction, lots, order.issuedNs());
+            case Instruction.WithdrawLots(Digest auction, var lots) -> lotOrders.withdraw(auction, lots, order.issuedNs());
+            case Instruction.Amend(Digest auction, var lots) -> lotOrders.amend(auction, lots, order);
+            case Instruction.Curtail curtail -> lotOrders.curtail(curtail, draft);
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
                 RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
@@ -170,37 +171,9 @@ final class OrderRules {
             RefusedException.unless(over.cancelled().isPresent(), Refusal.PAST_CLOSE_ENTRY, over.name());
             return Ruling.REPEATED;
         }
-        Auction auction = unsettled(id);
+        Auction auction = auctions.require(id);
         RefusedException.unless(auction.stage() == Stage.OPEN, Refusal.PAST_CLOSE_ENTRY, name(auction));
         return new Ruling(new Outcome.Cancelled(id, reason), () -> ledger.end(auction, Optional.of(reason)));
-    }
-
-    private Ruling withdraw(Digest id, List<Integer> lots, long issuedNs) {
-        Ended over = auctions.ended(id).orElse(null);
-        if (over != null) {
-            RefusedException.unless(
-                    Set.copyOf(over.withdrawnLots()).containsAll(lots),
-                    over.cancelled().isPresent() ? Refusal.AUCTION_ENDED : Refusal.PAST_CLOSE,
-                    over.name());
-            return Ruling.REPEATED;
-        }
-        Auction auction = unsettled(id);
-        int listed = auction.listing().lots().size();
-        RefusedException.unless(
-                lots.stream().allMatch(lot -> lot >= 0 && lot < listed), Refusal.UNKNOWN_LOT, name(auction));
-        if (lots.stream().allMatch(auction::isWithdrawn)) {
-            return Ruling.REPEATED;
-        }
-        RefusedException.unless(auctions.isInTime(auction, issuedNs), Refusal.PAST_CLOSE, name(auction));
-        RefusedException.unless(
-                auctions.withdrawnLots() + lots.size() <= Ledger.MAX_WITHDRAWN_LOTS,
-                Refusal.LEDGER_FULL,
-                name(auction));
-        return Ruling.applied(() -> auction.withdraw(lots));
-    }
-
-    private Auction unsettled(Digest id) {
-        return auctions.unsettled(id).orElseThrow(() -> new RefusedException(Refusal.UNKNOWN_AUCTION, id.toString()));
     }
 
     private static String name(Auction auction) {

@@ -14,7 +14,7 @@ public enum Refusal {
     INSUFFICIENT_FUNDS("the payout is more than the account has free"),
     TOO_MANY_CHANGES("the account has too many key changes, suspensions or waiting payouts"),
     LEDGER_FULL(
-            "the ledger has reached its limit of accounts, auctions or withdrawn lots; a handover starts the count of auctions anew"),
+            "the ledger has reached its limit of accounts, auctions or changed lots; a handover starts the count of auctions anew"),
     NAME_TAKEN("another unsettled auction has this name"),
     TOO_MANY_AUCTIONS("too many auctions are unsettled, or postponed and yet to be listed again"),
     AUCTION_ENDED("the auction has ended; list it under another name or close time"),
@@ -38,10 +38,15 @@ public enum Refusal {
             "an earlier release made a handover, so this cluster may not know the names of all earlier clusters' auctions; give them once with 'gavel exchange recall'"),
     UNKNOWN_LOT("the auction has no such lot"),
     PAST_CLOSE(
-            "the lots were not withdrawn. The order must be signed before the close and find a quorum within 10 s of it,"
+            "the lots were not changed. The order must be signed before the close and find a quorum within 10 s of it,"
                     + " and the auction must have been listed by 4.0.0 or later"),
     TOO_MANY_DIVISIBLE_LOTS(
-            "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions");
+            "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions"),
+    OLDER_RULES("this needs the rules of 6.0.0, and the auction was listed before them or the cluster has yet to adopt them"),
+    SOLD_WHOLE("a lot that is sold whole has no megawatts to change"),
+    NOT_SETTLED("only a settled auction has awards to cut; before its close, amend it"),
+    CUT_FURTHER("a lot has been cut to less already, and a curtailment cannot be undone"),
+    REFUND_TOO_LARGE("the refunds exceed what the order proves that the auction charged for megawatts");
 
     private final String explanation;
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /**
  * A whole ledger at a checkpoint, where no auction is between its close entry and its settlement. It is immutable.
  *
- * @param version says which is the last part that is not empty, after which its pages end: 6 for {@code v5}, 5 for {@code lines}, 4 for {@code inheritedNames},
+ * @param version says which is the last part that is not empty, after which its pages end: 7 for {@code v6}, 6 for {@code v5}, 5 for {@code lines}, 4 for {@code inheritedNames},
  *     3 for {@code upgrade}, 2 for {@code payouts}, or else 1
  * @param inheritedNames those of the auctions of earlier clusters
  */
@@ -33,7 +33,8 @@ public record Snapshot(
         Optional<Upgrade> upgrade,
         List<String> inheritedNames,
         Optional<Lines> lines,
-        Optional<V5> v5) {
+        Optional<V5> v5,
+        Optional<V6> v6) {
     public static final int PAGE_BYTES = 4 << 20;
     private static final int EMPTY_LIST_BYTES = Integer.BYTES;
     private static final int EMPTY_OPTIONAL_BYTES = 1;
@@ -75,6 +76,13 @@ public record Snapshot(
         }
     }
 
+    /** What the ledger keeps from {@link Edition#V6} on. */
+    public record V6(List<Amendments> amendments, List<Refunds> refunds) {
+        boolean isEmpty() {
+            return amendments.isEmpty() && refunds.isEmpty();
+        }
+    }
+
     public record ShardCut(int shard, Cut cut, boolean held) {}
 
     public record OpenAuction(
@@ -88,9 +96,9 @@ public record Snapshot(
             List<Blind> blinds) {}
 
     public Snapshot {
-        if (version != version(payouts, upgrade, inheritedNames, lines, v5)) {
+        if (version != version(payouts, upgrade, inheritedNames, lines, v5, v6)) {
             throw new IllegalArgumentException("a snapshot of version " + version + ", not "
-                    + version(payouts, upgrade, inheritedNames, lines, v5));
+                    + version(payouts, upgrade, inheritedNames, lines, v5, v6));
         }
     }
 
@@ -99,7 +107,11 @@ public record Snapshot(
             Optional<Upgrade> upgrade,
             List<String> inheritedNames,
             Optional<Lines> lines,
-            Optional<V5> v5) {
+            Optional<V5> v5,
+ Optional<V6> v6) {
+        if (v6.isPresent()) {
+            return 7;
+        }
         if (v5.isPresent()) {
             return 6;
         }
@@ -137,6 +149,7 @@ public record Snapshot(
                 + (version < 3 ? EMPTY_OPTIONAL_BYTES : 0)
                 + (version < 4 ? EMPTY_LIST_BYTES : 0)
                 + (version < 5 ? EMPTY_OPTIONAL_BYTES : 0)
-                + (version < 6 ? EMPTY_OPTIONAL_BYTES : 0);
+                + (version < 6 ? EMPTY_OPTIONAL_BYTES : 0)
+ + (version < 7 ? EMPTY_OPTIONAL_BYTES : 0);
     }
 }

@@ -62,7 +62,8 @@ public record Demand(long[] pricesCents, long[] mws) {
         long priceCents = reserve.cents();
         long dearerMw = 0;
         for (int at = mws.length - 1; at >= 0 && pricesCents[at] >= reserve.cents(); at--) {
-            if (askedMw < offeredMw) {
+            // With nothing on offer, the margin is the dearest bid, and nothing is left for it.
+            if (askedMw < Math.max(1, offeredMw)) {
                 priceCents = pricesCents[at];
                 dearerMw = askedMw;
             }

@@ -31,8 +31,8 @@ public record Product(
     private static final Pattern EIC = Pattern.compile("[0-9A-Z-]{16}");
 
     public Product {
-        if (quantity.filter(mw -> mw < 1 || mw > MAX_MW).isPresent()) {
-            throw new IllegalArgumentException("a lot offers 1 to " + MAX_MW + " MW, not " + quantity.get());
+        if (quantity.filter(mw -> mw < 0 || mw > MAX_MW).isPresent()) {
+            throw new IllegalArgumentException("a lot offers 0 to " + MAX_MW + " MW, not " + quantity.get());
         }
         if (minutes < 1 || minutes > MAX_MINUTES) {
             throw new IllegalArgumentException("a delivery lasts 1 to " + MAX_MINUTES + " minutes, not " + minutes);
@@ -49,6 +49,10 @@ public record Product(
 
     public static Product megawatts(int quantity, int minutes) {
         return new Product(Optional.of(quantity), minutes, Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    public Product offering(int mw) {
+        return new Product(Optional.of(mw), minutes, deliveryStart, border, eic);
     }
 
     private static boolean isTime(String text) {

@@ -126,7 +126,7 @@ public record Clearing(Auction auction, int shards, Pass pass, PerLot before) {
     }
 
     private int offeredMw(int lot) {
-        return auction.listing().lots().get(lot).offeredMw();
+        return auction.offeredMw(lot);
     }
 
     private Ties ties() {
@@ -140,7 +140,7 @@ public record Clearing(Auction auction, int shards, Pass pass, PerLot before) {
 
     private PerLot over(int fromLot, int toLot, IntFunction<Optional<byte[]>> say) {
         return new PerLot(IntStream.range(fromLot, toLot)
-                .mapToObj(lot -> offeredMw(lot) == 0 && pass != Pass.BULLETINS
+                .mapToObj(lot -> !auction.listing().lots().get(lot).isDivisible() && pass != Pass.BULLETINS
                         ? PerLot.SILENT
                         : say.apply(lot).orElse(PerLot.SILENT))
                 .toList());

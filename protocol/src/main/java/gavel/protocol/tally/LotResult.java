@@ -1,5 +1,7 @@
 package gavel.protocol.tally;
 
+import gavel.protocol.market.Curtailment;
+import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.wire.Added;
 import gavel.wire.Digest;
@@ -47,6 +49,12 @@ public record LotResult(
     /** The winner's amount, or a divisible lot's price for each MWh. It is empty unless something is sold. */
     public Optional<Money> price() {
         return cleared.flatMap(Cleared::price).or(() -> winner.map(Offer::amount));
+    }
+
+    /** What a cut to these MW does to its awards. It is empty if there is none, or if no megawatts were sold. */
+    public Optional<Curtailment> curtailment(Listing.Lot listed, Optional<Integer> toMw) {
+        return toMw.flatMap(mw -> cleared.flatMap(sold ->
+                sold.price().map(price -> new Curtailment(listed.delivery().orElseThrow(), price, sold.soldMw(), mw))));
     }
 
     Digest leaf() {

@@ -34,17 +34,21 @@ public record Settlement(CertifiedResult result, @Added Optional<List<Charges>> 
     }
 
     public boolean verify(Cluster cluster) {
-        List<Digest> revealed = result.result().revealed();
-        return stored.size() == revealed.size()
+        return stored.size() == result.result().revealed().size()
                 && charges.map(all -> all.size() == stored.size()).orElse(true)
                 && result.verify(cluster)
-                && IntStream.range(0, stored.size())
-                        .allMatch(shard -> new RowsStored(
-                                        auction(),
-                                        shard,
-                                        revealed.get(shard),
-                                        charges.map(all -> all.get(shard)),
-                                        stored.get(shard))
-                                .verify(cluster));
+                && shards().stream().allMatch(shard -> shard.verify(cluster));
+    }
+
+    /** What each shard certified. */
+    public List<RowsStored> shards() {
+        return IntStream.range(0, stored.size())
+                .mapToObj(shard -> new RowsStored(
+                        auction(),
+                        shard,
+                        result.result().revealed().get(shard),
+                        charges.map(all -> all.get(shard)),
+                        stored.get(shard)))
+                .toList();
     }
 }

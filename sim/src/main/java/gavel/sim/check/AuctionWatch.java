@@ -10,6 +10,7 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
+import gavel.protocol.tally.Settlement;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
@@ -84,7 +85,7 @@ public final class AuctionWatch {
     private @Nullable NaiveTally model;
     private @Nullable Edition rules;
     private boolean cancelled;
-    private boolean settled;
+    private @Nullable Settlement settlement;
 
     AuctionWatch(Cluster cluster, Sale sale, Set<Integer> liars, Agenda agenda) {
         this.cluster = cluster;
@@ -109,7 +110,7 @@ public final class AuctionWatch {
     }
 
     public boolean isSettled() {
-        return settled;
+        return settlement != null;
     }
 
     /** Whether its close entry is in the log. */
@@ -360,10 +361,20 @@ public final class AuctionWatch {
     }
 
     /** Returns the cents that each account must pay. */
-    Map<String, Long> settle(Result result) {
-        requireModelled(result);
-        settled = true;
+    Map<String, Long> settle(Settlement logged) {
+        requireModelled(logged.result().result());
+        settlement = logged;
         return model().chargedCents();
+    }
+
+    /** As the log has it. */
+    public Optional<Settlement> settlement() {
+        return Optional.ofNullable(settlement);
+    }
+
+    /** What its close entry leads to for each account's divisible lots. */
+    public Map<String, Long> megawattsCents() {
+        return model().megawattsCents();
     }
 
     private List<Copy> copies() {

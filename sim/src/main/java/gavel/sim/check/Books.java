@@ -2,6 +2,8 @@ package gavel.sim.check;
 
 import static gavel.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
+import gavel.protocol.ledger.Order;
+import java.util.Comparator;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
 import gavel.protocol.ledger.Instruction;
@@ -33,14 +35,19 @@ final class Books {
             Map<VerifyingKey, Status> bars,
             Map<String, Long> funds,
             Set<String> enrolledByFirstCut,
-            Set<Integer> withdrawnLots) {}
+            Set<Integer> withdrawnLots,
+            Map<Integer, Integer> amendedMw) {}
+
+    /** @param afterBlock the last that its signer can have seen */
+    private record Amendment(Instruction.Amend order, long afterBlock, long issuedNs) {}
 
     /** An unsettled auction's keys. */
     private record Listed(
             long closeNs,
             Map<VerifyingKey, String> accounts,
             Map<VerifyingKey, Status> bars,
-            Set<Integer> withdrawnLots) {
+            Set<Integer> withdrawnLots,
+            List<Amendment> amendments) {
         List<VerifyingKey> keysOf(String account) {
             return accounts.keySet().stream()
                     .filter(key -> account.equals(accounts.get(key)))
@@ -60,6 +67,7 @@ final class Books {
 
     private final Map<Digest, Set<String>> enrolledByFirstCut = new HashMap<>();
     private final Set<Digest> closed = new HashSet<>();
+    private final Map<Digest, Map<String, Long>> refundedCents = new HashMap<>();
     private final List<Payout> payouts = new ArrayList<>();
 
     static Map<String, Position> positions(Ledger ledger) {
@@ -113,6 +121,27 @@ final class Books {
             case Instruction.Allow _ -> {}
             case Instruction.ChangeKey(String account, VerifyingKey key) -> keys.put(account, key);
             default -> throw new IllegalArgumentException("the model has no rule for " + instruction);
+        }
+    }
+
+    /** Takes one that the log applied in the block at this height. */
+    void amend(Instruction.Amend amend, Order order, long height) {
+        Listed listed = Objects.requireNonNull(unsettled.get(amend.auction()));
+        Invariant.BARS_COME_BEFORE_CUTS.require(
+                isInTime(listed, order.issuedNs()), () -> amend + " took effect after a cut");
+        listed.amendments().add(new Amendment(amend, Math.min(order.height(), height - 1), order.issuedNs()));
+    }
+
+    /** Takes a curtailment's refunds, given what its auction charged each account for megawatts. */
+    void refund(Instruction.Curtail order, Map<String, Long> chargedCents) {
+        Map<String, Long> refunded = refundedCents.computeIfAbsent(order.auction(), _ -> new HashMap<>());
+        for (Instruction.Transfer refund : order.refunds()) {
+            long cents = refund.amount().cents();
+            MONEY_MATCHES_THE_MODEL.require(
+                    refunded.merge(refund.account(), cents, Long::sum) <= chargedCents.getOrDefault(refund.account(), 0L),
+                    () -> refund.account() + " was refunded more than it was charged");
+            credit(refund.account(), 0, Edition.NEWEST);
+            charge(refund.account(), -cents);
         }
     }
 
@@ -186,7 +215,7 @@ final class Books {
         Map<VerifyingKey, String> admitted = new HashMap<>();
         keys.forEach((account, key) -> admitted.put(key, account));
         admitted.values().removeAll(suspended);
-        unsettled.put(auction, new Listed(closeNs, admitted, new HashMap<>(), new HashSet<>()));
+        unsettled.put(auction, new Listed(closeNs, admitted, new HashMap<>(), new HashSet<>(), new ArrayList<>()));
     }
 
     Admitted close(Digest auction) {
@@ -198,12 +227,18 @@ final class Books {
                 .forEach(payout ->
                         funds.computeIfPresent(payout.account(), (_, had) -> Math.max(0, had - payout.cents())));
         Listed listed = Objects.requireNonNull(unsettled.get(auction));
+        Map<Integer, Integer> amendedMw = new HashMap<>();
+        listed.amendments().stream()
+                .sorted(Comparator.comparingLong(Amendment::afterBlock).thenComparingLong(Amendment::issuedNs))
+                .flatMap(amendment -> amendment.order().lots().stream())
+                .forEachOrdered(level -> amendedMw.put(level.lot(), level.mw()));
         return new Admitted(
                 Map.copyOf(listed.accounts()),
                 Map.copyOf(listed.bars()),
                 funds,
                 Objects.requireNonNull(enrolledByFirstCut.get(auction)),
-                Set.copyOf(listed.withdrawnLots()));
+                Set.copyOf(listed.withdrawnLots()),
+ amendedMw);
     }
 
     void charge(String account, long cents) {

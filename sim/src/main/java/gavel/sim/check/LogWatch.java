@@ -167,7 +167,7 @@ final class LogWatch {
                 });
             case Command.Settle(var settlement) ->
                 unsettled(settlement.auction()).ifPresent(auction -> {
-                    auction.settle(settlement.result().result()).forEach(books::charge);
+                    auction.settle(settlement).forEach(books::charge);
                     books.end(settlement.auction());
                 });
             case Command.OrderV1 _ -> PROGRESS.require(false, () -> "an order was logged in its retired form");
@@ -181,7 +181,7 @@ final class LogWatch {
         List<Digest> voided = switch (outcome) {
             case Outcome.Barred _, Outcome.Crossed _ -> books.unsettled();
             case Outcome.Applied _
-            when order.instruction() instanceof Instruction.WithdrawLots lots -> List.of(lots.auction());
+            when order.instruction() instanceof Instruction.OnOpenLots lots -> List.of(lots.auction());
             default -> List.of();
         };
         books.firstCloseInReach(voided, order.issuedNs()).ifPresent(closeNs -> {
@@ -196,6 +196,10 @@ final class LogWatch {
 
     private void apply(Order order, Outcome outcome) {
         switch (outcome) {
+            case Outcome.Applied _ when order.instruction() instanceof Instruction.Amend amend ->
+                books.amend(amend, order, height() + 1);
+            case Outcome.Applied _ when order.instruction() instanceof Instruction.Curtail curtail ->
+                books.refund(curtail, auctions.apply(curtail.auction()).megawattsCents());
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {
                 rules.list(auction);

@@ -67,8 +67,7 @@ final class NaiveMarket {
     }
 
     /** Takes the lot's valid bids at or above its reserve. */
-    LotResult.Cleared clear(int lot, long reserveCents, List<Ask> asks) {
-        int offeredMw = listing.lots().get(lot).offeredMw();
+    LotResult.Cleared clear(int lot, int offeredMw, long reserveCents, List<Ask> asks) {
         long askedMw = mwFrom(0, asks);
         long priceCents = askedMw <= offeredMw
                 ? reserveCents

@@ -97,6 +97,11 @@ final class NaiveTally {
         return sets;
     }
 
+    /** By account, for the divisible lots alone. */
+    Map<String, Long> megawattsCents() {
+        return market.chargedCents();
+    }
+
     /** By account. */
     Map<String, Long> chargedCents() {
         Map<String, Long> cents = new HashMap<>(market.chargedCents());
@@ -199,7 +204,7 @@ final class NaiveTally {
                 .filter(ask -> ask.lot() == lot && reserve != Amounts.UNOPENABLE && ask.cents() >= reserve)
                 .toList();
         Optional<LotResult.Cleared> cleared =
-                listing.lots().get(lot).delivery().map(_ -> market.clear(lot, reserve, asks));
+                listing.lots().get(lot).delivery().map(_ -> market.clear(lot, admitted.amendedMw().getOrDefault(lot, listing.lots().get(lot).offeredMw()), reserve, asks));
         copies.stream().filter(copy -> market.filledMw(copy) > 0).forEach(copy -> statuses.put(copy, Status.WON));
         Optional<Copy> winner = asks.stream()
                 .map(NaiveMarket.Ask::copy)

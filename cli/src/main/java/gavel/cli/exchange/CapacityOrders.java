@@ -1,0 +1,176 @@
+package gavel.cli.exchange;
+
+import gavel.cli.Exit;
+import gavel.cli.Failure;
+import gavel.cli.Words;
+import gavel.client.Client;
+import gavel.client.Futures;
+import gavel.client.exchange.Curtailing;
+import gavel.client.exchange.Imports;
+import gavel.protocol.Listing;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Instruction;
+import gavel.protocol.ledger.Refusal;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.Capacity;
+import gavel.sheet.Mistakes;
+import gavel.sheet.Texts;
+import gavel.wire.Digest;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The orders that change lots' megawatts, before the close and after the settlement. */
+final class CapacityOrders {
+    private static final String FILE = "CSV or xlsx, with columns lot and offered_mw. Lots that it leaves out stay as they are.";
+
+    record Offer(String lot, int offeredMw) {}
+
+    private CapacityOrders() {}
+
+    @Command(
+            name = "amend",
+            description = "Change the MW that lots offer, before the close. The auction keeps its id, and all bids stand.",
+            footer = "  gavel exchange amend 2027-03-01 capacity.csv")
+    static final class Amend extends UrgentAction {
+        record Amended(Digest auction, List<Offer> lots) {}
+
+        @Parameters(
+                index = "0",
+                paramLabel = "AUCTION",
+                description = "Its id, or its name if that has had only one listing.")
+        private String auction;
+
+        @Parameters(index = "1", paramLabel = "FILE", description = FILE)
+        private Path file;
+
+        @Override
+        Exit give(Client client) {
+            List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
+            Digest id = onlyListing(client, auction);
+            Listing listing = Futures.await(client.reader().listing(id));
+            List<Capacity.Level> levels = levels(listing, rows);
+            boolean inTime = changed(decided(
+                    client.cluster(),
+                    client.exchange(key()).amend(id, levels),
+                    holders -> "no quorum has logged the order yet. "
+                            + prospectsAtTheClose(
+                                    client.cluster(),
+                                    holders,
+                                    "the lots will be amended",
+                                    "The lots may be amended, but they may still be sold as they were")
+                            + " If you postpone it, put these MW in the file of lots."));
+            print(
+                    new Amended(id, offers(listing, levels)),
+                    out -> out.printf(
+                            inTime
+                                    ? "Amended %s of %s to %d MW in all. All bids stand.%n"
+                                    : "%s of %s offered these %d MW already.%n",
+                            Words.count(levels.size(), "lot"),
+                            listing.name(),
+                            levels.stream().mapToLong(Capacity.Level::mw).sum()));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "curtail",
+            description =
+                    "Cut a settled auction's lots to fewer MW, for good. Each winner keeps the same fraction, and is refunded the rest.",
+            footer = "  gavel exchange curtail 2027-03-01 capacity.csv")
+    static final class Curtail extends ExchangeAction {
+        record Curtailed(boolean changed, Digest auction, List<Offer> lots, List<Instruction.Transfer> refunds) {}
+
+        @Parameters(
+                index = "0",
+                paramLabel = "AUCTION",
+                description = "Its id, or its name if only one auction of that name has settled.")
+        private String auction;
+
+        @Parameters(index = "1", paramLabel = "FILE", description = FILE)
+        private Path file;
+
+        @Override
+        protected Exit run(Client client) {
+            List<Imports.NewOffer> rows = rows(Imports.OFFERS, file);
+            Digest id = settled(client);
+            Listing listing = Futures.await(client.reader().listing(id));
+            List<Capacity.Level> levels = levels(listing, rows);
+            Optional<Instruction.Curtail> order = new Curtailing(client, key(), id)
+                    .to(levels)
+                    .filter(cut -> logged(() -> client.exchange(key()).order(cut)));
+            Curtailed done = new Curtailed(
+                    order.isPresent(),
+                    id,
+                    offers(listing, order.map(Instruction.Curtail::lots).orElse(List.of())),
+                    order.map(Instruction.Curtail::refunds).orElse(List.of()));
+            print(
+                    done,
+                    out -> out.println(
+                            done.changed()
+                                    ? "Curtailed %s of %s, and refunded %s to %s.".formatted(
+                                            Words.count(done.lots().size(), "lot"),
+                                            listing.name(),
+                                            Words.sum(done.refunds().stream().map(Instruction.Transfer::amount)),
+                                            Words.count(done.refunds().size(), "account"))
+                                    : "Nothing changed: the awards of these lots are within those MW already."));
+            return Exit.OK;
+        }
+
+        /** A command's words name one auction for ever, so that no repeat can hit a later one of that name. */
+        private Digest settled(Client client) {
+            List<AuctionInfo> named = Futures.await(client.reader().auctions()).stream()
+                    .filter(one -> one.name().equals(auction) || one.id().toString().equals(auction))
+                    .toList();
+            List<AuctionInfo> settled = named.stream().filter(one -> one.stage() == Stage.SETTLED).toList();
+            if (named.isEmpty()) {
+                throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
+            }
+            if (settled.isEmpty()) {
+                throw new Failure(Exit.FAILED, "nothing was curtailed: " + Refusal.NOT_SETTLED.explanation());
+            }
+            if (settled.size() > 1 || named.getLast().stage() != Stage.SETTLED) {
+                throw new IllegalArgumentException(
+                        "nothing was curtailed: this name has been used more than once. For the last to settle, with its close at %s, give its id: %s"
+                                .formatted(Words.time(settled.getLast().closeNs()), settled.getLast().id()));
+            }
+            return settled.getFirst().id();
+        }
+    }
+
+    private static List<Capacity.Level> levels(Listing listing, List<Imports.NewOffer> rows) {
+        Map<String, Integer> positions = new HashMap<>();
+        IntStream.range(0, listing.lots().size()).forEach(at -> positions.put(listing.lots().get(at).name(), at));
+        Set<String> seen = new HashSet<>();
+        List<String> mistakes = new ArrayList<>();
+        List<Capacity.Level> levels = new ArrayList<>();
+        for (Imports.NewOffer row : rows) {
+            Integer position = positions.get(row.lot());
+            if (position == null) {
+                mistakes.add("%s has no lot %s".formatted(listing.name(), Texts.quote(row.lot())));
+            } else if (!listing.lots().get(position).isDivisible()) {
+                mistakes.add("lot %s is sold whole, so it has no MW".formatted(Texts.quote(row.lot())));
+            } else if (!seen.add(row.lot())) {
+                mistakes.add("lot %s is in the file twice".formatted(Texts.quote(row.lot())));
+            } else {
+                levels.add(new Capacity.Level(position, row.mw()));
+            }
+        }
+        Mistakes.throwIfAny("nothing was changed", mistakes);
+        return levels;
+    }
+
+    private static List<Offer> offers(Listing listing, List<Capacity.Level> levels) {
+        return levels.stream()
+                .map(level -> new Offer(listing.lots().get(level.lot()).name(), level.mw()))
+                .toList();
+    }
+}

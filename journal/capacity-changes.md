@@ -1,0 +1,37 @@
+# Changing a lot's megawatts
+
+**The problem.** In a trial as the exchange, one hour of 0 MW refused a whole listing. Cutting a lot from 100 to 60 MW took a postponement, which cancels every bid, and after the close nothing could be cut.
+
+## Amendments
+
+An amendment shares the deadline and the holding of [a withdrawal of lots](withdrawn-lots.md). But withdrawals commute and amendments do not, and an outage can hold several.
+
+| how two are ordered | outcome |
+| --- | --- |
+| one topic for each auction, so the first to be logged overtakes the rest | an amendment of another border, held by all 21, would be refused as `too_old` |
+| the log's order | an attempt that waited in a paused validator could undo a later amendment |
+| by date | a stolen key could date one a nanosecond before the close, and no honest one could follow it |
+| **for each lot, by the signed height and then the date** | chosen. The height is capped at that of its own block, so whatever is signed after that block wins |
+
+Two traps followed from it. "Back to 100 MW" looks like a repeat while the cut to 60 is still held, and validators hold no repeats, so an amendment that is in time is never one.
+And in 60, 80, 60 the first was taken to cover the third, and then overtook it. `CapacityTest` has both.
+
+With 0 MW on offer the margin came out at the reserve, above which every bid is filled whole. It is now the dearest bid, with nothing left for it.
+
+A postponement may be given the first file again, and would then oversell a lot that was cut. It keeps an amendment where the file has a figure that one replaced, and takes any other figure as the newer word.
+
+## Curtailments
+
+The ledger must not refund more than an auction charged, and it keeps no charges.
+
+| option | cost |
+| --- | --- |
+| keep each auction's charges | about 5 bytes for each winner in every snapshot, for auctions that are never cut, and a limit on how far back one can go |
+| check the rows in the ledger | 2,000 lots' pages in one order |
+| bound by all that the account has ever paid | a market key could hand back years of charges |
+| **the order brings the shards' certificates of the charges** | chosen. Only curtailed auctions leave anything in the ledger |
+
+An account ends up charged what its remaining MW would have cost, rounded once, so the refund is a difference of two charges. Pricing the lost MW by themselves is a cent off for 61 MW cut to 30 at 5.01 for a quarter of an hour.
+Differences of running refunds, which is how rows share a charge, can be negative. So each row takes its run of the lost MW.
+
+A curtailment lies in the log after its auction's export ends, and the next export lacks the rows. So an export carries the blocks of its own curtailments, which prove themselves.
