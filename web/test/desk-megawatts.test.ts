@@ -340,8 +340,8 @@ test("awards have the MW that were won, the clearing price, the delivery and the
   await row(desk, "cable", "Whole lot", "50.00").waitFor();
   await row(desk, "base", "Won 19 of 40 MW").waitFor();
 
-  const { name } = (await market.client.auctions()).findLast(({ stage }) => stage === "settled") ?? assert.fail();
-  await market.gavel("exchange", "curtail", name, market.file("cut.csv", ["lot,offered_mw", "first,60"]));
+  const shown = await desk.getByRole("combobox", { name: "Auction" }).inputValue();
+  await market.gavel("exchange", "curtail", shown, market.file("cut.csv", ["lot,offered_mw", "first,60"]));
   await see(desk, "The exchange has curtailed 1 lot that you won on, which refunds 25.05.");
   await row(desk, "first", "50 of 71", "62.63", "30", "25.05").waitFor();
 });

@@ -1,9 +1,9 @@
 package gavel.cli;
 
-import gavel.protocol.market.Capacity;
 import gavel.client.clock.Times;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Capacity;
 import gavel.protocol.market.MarketRules;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -33,8 +33,9 @@ public final class Words {
 
     /** What a listing offers and on which rules, unless it is a plain one. */
     public static Optional<String> market(Listing listing, Capacity capacity) {
-        long offeredMw =
-                listing.lots(capacity).stream().mapToLong(Listing.Lot::offeredMw).sum();
+        long offeredMw = listing.lots(capacity).stream()
+                .mapToLong(Listing.Lot::offeredMw)
+                .sum();
         MarketRules rules = listing.market();
         if (!listing.hasDivisibleLots() && rules.equals(MarketRules.DEFAULT)) {
             return Optional.empty();

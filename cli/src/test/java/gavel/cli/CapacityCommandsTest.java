@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Lots of 0 MW, amendments and curtailments, as the exchange, a trader and an auditor see them. */
 class CapacityCommandsTest extends Market {
-    private static final String OFFER = "lot,reserve,quantity,minutes\ncut,1,100,15\nshut,1,0,15\nback,1,0,15\nwhole,1,,\n";
+    private static final String OFFER =
+            "lot,reserve,quantity,minutes\ncut,1,100,15\nshut,1,0,15\nback,1,0,15\nwhole,1,,\n";
 
     @Test
     void anAmendedAuctionClearsAtItsNewOffersAndIsCurtailedToTheCent() throws IOException {
@@ -28,22 +29,30 @@ class CapacityCommandsTest extends Market {
         assertThat(run("exchange curtail storm %s", offers("cut,30")).err()).contains("only a settled auction");
 
         assertThat(ok("auction results --wait --csv"))
-                .contains("cut,sold,,5.01,1.00,2,61,81,61,", "shut,unsold,,,1.00,1,0,5,0,", "back,sold,,1.00,1.00,1,10,4,4,");
+                .contains(
+                        "cut,sold,,5.01,1.00,2,61,81,61,",
+                        "shut,unsold,,,1.00,1,0,5,0,",
+                        "back,sold,,1.00,1.00,1,10,4,4,");
         assertThat(run("exchange amend storm %s", offers("cut,60")).exit()).isEqualTo(Exit.FAILED.code());
-        assertThat(ok("exchange curtail storm %s", offers("cut,40", "back,5", "shut,0"))).contains("1 lot", "refunded 26.30 to 1 account");
+        assertThat(ok("exchange curtail storm %s", offers("cut,40", "back,5", "shut,0")))
+                .contains("1 lot", "refunded 26.30 to 1 account");
         assertThat(ok("exchange curtail storm %s", offers("cut,30"))).contains("refunded 12.52");
         assertThat(ok("exchange curtail storm %s", offers("cut,30"))).contains("Nothing changed");
         assertThat(refused("exchange curtail storm %s", offers("cut,40"))).contains("has been cut to 30 MW");
 
         assertThat(ok("exchange accounts --csv")).contains("\nstorm,9961.42,0.00,38.58,");
         assertThat(ok("exchange settlement --csv")).contains("charged,refunded", "storm,2,77.40,38.82,");
-        assertThat(ok("exchange rows")).contains("charged,left,refunded", ",31,5.01,38.83,15,20.04,", ",30,5.01,37.57,15,18.78,");
-        assertThat(ok("account winnings --csv")).contains("charge,left,refunded", ",61,76.40,30,38.82,", ",4,1.00,4,0.00,");
+        assertThat(ok("exchange rows --csv"))
+                .contains("charged,left,refunded", ",31,5.01,38.83,15,20.04,", ",30,5.01,37.57,15,18.78,");
+        assertThat(ok("account winnings --csv"))
+                .contains("charge,left,refunded", ",61,76.40,30,38.82,", ",4,1.00,4,0.00,");
         assertThat(ok("auction results --csv")).contains("sold_mw,curtailed_to_mw", ",61,81,61,30,");
-        assertThat(audit("honest").out()).contains("Amended   2 lots", "1 lot by 2 orders, with 38.82 refunded", "PASSED");
+        assertThat(audit("honest").out())
+                .contains("Amended   2 lots", "1 lot by 2 orders, with 38.82 refunded", "PASSED");
 
         assertThat(refundACentTooLittle()).isEqualTo(new Outcome.Applied());
-        assertThat(audit("short").out()).contains("refund: curtailment 3 refunds storm 0.01 too little", "FAILED with 1 finding");
+        assertThat(audit("short").out())
+                .contains("refund: curtailment 3 refunds storm 0.01 too little", "FAILED with 1 finding");
     }
 
     @Test
@@ -65,10 +74,14 @@ class CapacityCommandsTest extends Market {
         ok("exchange amend later %s", offers("cut,60", "back,10"));
         Path lots = file("lots", OFFER.replace("back,1,0", "back,1,20"));
         for (String close : List.of("+2h", "+3h")) {
-            ok("exchange postpone %s --name later --close %s --reason Fault --id %s", lots, close, auction().id());
+            ok(
+                    "exchange postpone %s --name later --close %s --reason Fault --id %s",
+                    lots, close, auction().id());
             assertThat(ok("auction lots --csv")).contains("cut,,0.00,,60,", "back,,0.00,,20,");
         }
-        ok("exchange postpone %s --name later --close +4h --reason Mended --relist --id %s", lots, auction().id());
+        ok(
+                "exchange postpone %s --name later --close +4h --reason Mended --relist --id %s",
+                lots, auction().id());
         assertThat(ok("auction lots --csv")).contains("cut,,0.00,,100,");
     }
 
@@ -79,13 +92,18 @@ class CapacityCommandsTest extends Market {
                     .to(List.of(new Capacity.Level(0, 0)))
                     .orElseThrow();
             Money less = right.refunds().getFirst().amount().minus(new Money(1));
-            return Futures.await(client.exchange(key).order(new Instruction.Curtail(
-                    right.auction(), right.earlier(), right.lots(), List.of(new Instruction.Transfer(name, less)), right.charged())));
+            return Futures.await(client.exchange(key)
+                    .order(new Instruction.Curtail(
+                            right.auction(),
+                            right.earlier(),
+                            right.lots(),
+                            List.of(new Instruction.Transfer(name, less)),
+                            right.charged())));
         });
     }
 
     private Ran audit(String export) {
-        ok("audit export %s --out %s", name, folder.resolve(export));
+        ok("audit export %s --key %s --out %s", name, cluster.folder().exchangeKeyFile(), folder.resolve(export));
         return run("audit %s", folder.resolve(export));
     }
 

@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.protocol.market.Capacity;
 import gavel.client.ask.Figures;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
@@ -28,6 +27,7 @@ import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.legacy.InheritedNames;
 import gavel.protocol.log.OrderReply;
+import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
 import gavel.wire.MalformedException;
 import gavel.wire.Wire;

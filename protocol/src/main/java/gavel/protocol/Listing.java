@@ -1,6 +1,5 @@
 package gavel.protocol;
 
-import java.util.ArrayList;
 import gavel.protocol.market.Capacity;
 import gavel.protocol.market.Delivery;
 import gavel.protocol.market.Disclosure;
@@ -9,6 +8,7 @@ import gavel.protocol.market.Product;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -131,7 +131,8 @@ public record Listing(String name, long closeNs, @Added Optional<MarketRules> ru
     /** Its lots, each with what it offers after these amendments. */
     public List<Lot> lots(Capacity capacity) {
         List<Lot> amended = new ArrayList<>(lots);
-        capacity.amended().forEach(it -> amended.set(it.lot(), lots.get(it.lot()).offering(it.mw())));
+        capacity.amended()
+                .forEach(it -> amended.set(it.lot(), lots.get(it.lot()).offering(it.mw())));
         return List.copyOf(amended);
     }
 

@@ -13,6 +13,7 @@ import gavel.sim.world.Dice;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Amends and curtails an auction's lots at each stage. Some amendments are signed well before they are given, and some curtailments
@@ -21,8 +22,9 @@ import java.util.TreeMap;
 record GridFaults(Exchange exchange, Agenda agenda, Dice dice) {
     void follow(AuctionWatch auction) {
         Reached.LISTING.follow(auction, agenda, stage -> {
-            for (int left = dice.between(0, 2); left > 0; left--) {
-                long atNs = agenda.nowNs() + dice.spanNs(1, 700);
+            for (int left = dice.between(0, stage.compareTo(Reached.CLOSE) > 0 ? 1 : 3); left > 0; left--) {
+                long atNs =
+                        agenda.nowNs() + (stage == Reached.LISTING ? dice.nextLong(2000 * MS) : dice.spanNs(1, 700));
                 exchange.order(
                         atNs,
                         dice.chance(0.3) ? atNs - dice.spanNs(1, 1500) : atNs,
@@ -53,9 +55,14 @@ record GridFaults(Exchange exchange, Agenda agenda, Dice dice) {
 
     private List<Capacity.Level> levels(AuctionWatch auction, List<Integer> mws) {
         List<Listing.Lot> lots = auction.sale().listing().lots();
+        List<Integer> divisible = IntStream.range(0, lots.size())
+                .filter(lot -> lots.get(lot).isDivisible())
+                .boxed()
+                .toList();
         return Capacity.Level.merge(
                 List.of(),
                 dice.ints(dice.between(1, 2), 0, lots.size())
+                        .map(lot -> divisible.isEmpty() || dice.chance(0.05) ? lot : dice.pick(divisible))
                         .mapToObj(lot -> new Capacity.Level(lot, dice.pick(mws)))
                         .toList());
     }

@@ -1,10 +1,10 @@
 package gavel.cli.audit;
 
-import gavel.cli.Words;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.cli.Words;
 import gavel.client.audit.Audit;
 import gavel.client.audit.AuditChain;
 import gavel.client.audit.Basis;
@@ -135,7 +135,9 @@ public final class AuditCommand extends Action {
         if (capacity.curtailments() > 0) {
             out.printf(
                     "Curtailed %s by %s, with %s refunded%n",
-                    Words.count(capacity.curtailedLots(), "lot"), Words.count(capacity.curtailments(), "order"), capacity.refunded());
+                    Words.count(capacity.curtailedLots(), "lot"),
+                    Words.count(capacity.curtailments(), "order"),
+                    capacity.refunded());
         }
         out.printf(
                 "Balances  %s%n",

@@ -128,7 +128,9 @@ final class Desk {
 
     List<Award> awards(Digest auction) {
         Located found = locate(auction);
-        return found.trader().awards(found.auction());
+        // The folder may not have heard of a curtailment.
+        boolean mayBeCut = found.auction().hasEnded() && listing(auction).hasDivisibleLots();
+        return found.trader().awards(mayBeCut ? end(auction) : found.auction());
     }
 
     private Overview overview(List<AuctionInfo> auctions, Optional<Funds> funds, Optional<String> refusal) {

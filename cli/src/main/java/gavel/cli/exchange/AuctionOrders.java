@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.protocol.market.Capacity;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -14,7 +13,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Instruction;
-import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.Capacity;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Disclosure;
 import gavel.protocol.market.MarketRules;
@@ -23,7 +22,6 @@ import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -235,7 +233,10 @@ final class AuctionOrders {
                 description = "Allow a close before the present one. Every bid is still cancelled.")
         private boolean earlier;
 
-        @Option(names = "--relist", description = "Offer the lots as the file has them, undoing withdrawals and amendments. Bids on withdrawn lots stay void.")
+        @Option(
+                names = "--relist",
+                description =
+                        "Offer the lots as the file has them, undoing withdrawals and amendments. Bids on withdrawn lots stay void.")
         private boolean relist;
 
         @Option(
@@ -254,10 +255,10 @@ final class AuctionOrders {
 
         @Override
         List<Imports.Offered> forSale(Reader reader, String name, List<Imports.Offered> lots) {
-            LotChanges changes = new LotChanges(reader, relist ? List.of() : listings(Futures.await(reader.auctions()), name));
-            List<Imports.Offered> left = lots.stream()
-                    .flatMap(lot -> changes.applied(lot).stream())
-                    .toList();
+            LotChanges changes =
+                    new LotChanges(reader, relist ? List.of() : listings(Futures.await(reader.auctions()), name));
+            List<Imports.Offered> left =
+                    lots.stream().flatMap(lot -> changes.applied(lot).stream()).toList();
             if (left.isEmpty() && !lots.isEmpty()) {
                 throw new IllegalArgumentException(
                         "you have withdrawn every lot of the file. To offer them again, add --relist");

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -16,6 +15,7 @@ import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.ledger.NoKey;
 import gavel.protocol.ledger.Payout;
+import gavel.protocol.market.Capacity;
 import gavel.sheet.Report;
 import gavel.wire.Digest;
 import java.util.Comparator;
@@ -147,7 +147,8 @@ final class Books {
     static final class Settlement extends ExchangeAction {
         record Charge(String account, int lots, Money charged, Money refunded) {
             Charge plus(Charge other) {
-                return new Charge(account, lots + other.lots, charged.plus(other.charged), refunded.plus(other.refunded));
+                return new Charge(
+                        account, lots + other.lots, charged.plus(other.charged), refunded.plus(other.refunded));
             }
         }
 
@@ -182,8 +183,15 @@ final class Books {
                     table.isText() ? report : report.exportOf(auction.id()),
                     charges,
                     "%s is settled: %s charged to %s.%s"
-                            .formatted(auction.name(), total, Words.count(charges.size(), "account"),
-                            curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(charges.stream().map(Charge::refunded))) : ""));
+                            .formatted(
+                                    auction.name(),
+                                    total,
+                                    Words.count(charges.size(), "account"),
+                                    curtailed
+                                            ? " Curtailments have refunded %s of that."
+                                                    .formatted(Words.sum(
+                                                            charges.stream().map(Charge::refunded)))
+                                            : ""));
             return Exit.OK;
         }
 
@@ -199,7 +207,8 @@ final class Books {
         private static List<Charge> sales(LotRows lot, Capacity capacity) {
             Map<String, Money> refunds = lot.refundsByWinner(capacity);
             return lot.chargesByWinner().entrySet().stream()
-                    .map(won -> new Charge(won.getKey(), 1, won.getValue(), refunds.getOrDefault(won.getKey(), Money.ZERO)))
+                    .map(won ->
+                            new Charge(won.getKey(), 1, won.getValue(), refunds.getOrDefault(won.getKey(), Money.ZERO)))
                     .toList();
         }
     }

@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 
 /** The orders that change lots' megawatts, before the close and after the settlement. */
 final class CapacityOrders {
-    private static final String FILE = "CSV or xlsx, with columns lot and offered_mw. Lots that it leaves out stay as they are.";
+    private static final String FILE =
+            "CSV or xlsx, with columns lot and offered_mw. Lots that it leaves out stay as they are.";
 
     record Offer(String lot, int offeredMw) {}
 
@@ -38,7 +39,8 @@ final class CapacityOrders {
 
     @Command(
             name = "amend",
-            description = "Change the MW that lots offer, before the close. The auction keeps its id, and all bids stand.",
+            description =
+                    "Change the MW that lots offer, before the close. The auction keeps its id, and all bids stand.",
             footer = "  gavel exchange amend 2027-03-01 capacity.csv")
     static final class Amend extends UrgentAction {
         record Amended(Digest auction, List<Offer> lots) {}
@@ -116,11 +118,13 @@ final class CapacityOrders {
                     done,
                     out -> out.println(
                             done.changed()
-                                    ? "Curtailed %s of %s, and refunded %s to %s.".formatted(
-                                            Words.count(done.lots().size(), "lot"),
-                                            listing.name(),
-                                            Words.sum(done.refunds().stream().map(Instruction.Transfer::amount)),
-                                            Words.count(done.refunds().size(), "account"))
+                                    ? "Curtailed %s of %s, and refunded %s to %s."
+                                            .formatted(
+                                                    Words.count(done.lots().size(), "lot"),
+                                                    listing.name(),
+                                                    Words.sum(done.refunds().stream()
+                                                            .map(Instruction.Transfer::amount)),
+                                                    Words.count(done.refunds().size(), "account"))
                                     : "Nothing changed: the awards of these lots are within those MW already."));
             return Exit.OK;
         }
@@ -128,9 +132,11 @@ final class CapacityOrders {
         /** A command's words name one auction for ever, so that no repeat can hit a later one of that name. */
         private Digest settled(Client client) {
             List<AuctionInfo> named = Futures.await(client.reader().auctions()).stream()
-                    .filter(one -> one.name().equals(auction) || one.id().toString().equals(auction))
+                    .filter(one ->
+                            one.name().equals(auction) || one.id().toString().equals(auction))
                     .toList();
-            List<AuctionInfo> settled = named.stream().filter(one -> one.stage() == Stage.SETTLED).toList();
+            List<AuctionInfo> settled =
+                    named.stream().filter(one -> one.stage() == Stage.SETTLED).toList();
             if (named.isEmpty()) {
                 throw new IllegalArgumentException("no auction " + Texts.quote(auction) + " is listed");
             }
@@ -140,7 +146,9 @@ final class CapacityOrders {
             if (settled.size() > 1 || named.getLast().stage() != Stage.SETTLED) {
                 throw new IllegalArgumentException(
                         "nothing was curtailed: this name has been used more than once. For the last to settle, with its close at %s, give its id: %s"
-                                .formatted(Words.time(settled.getLast().closeNs()), settled.getLast().id()));
+                                .formatted(
+                                        Words.time(settled.getLast().closeNs()),
+                                        settled.getLast().id()));
             }
             return settled.getFirst().id();
         }
@@ -148,7 +156,8 @@ final class CapacityOrders {
 
     private static List<Capacity.Level> levels(Listing listing, List<Imports.NewOffer> rows) {
         Map<String, Integer> positions = new HashMap<>();
-        IntStream.range(0, listing.lots().size()).forEach(at -> positions.put(listing.lots().get(at).name(), at));
+        IntStream.range(0, listing.lots().size())
+                .forEach(at -> positions.put(listing.lots().get(at).name(), at));
         Set<String> seen = new HashSet<>();
         List<String> mistakes = new ArrayList<>();
         List<Capacity.Level> levels = new ArrayList<>();

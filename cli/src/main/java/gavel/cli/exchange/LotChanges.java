@@ -25,7 +25,8 @@ final class LotChanges {
     /** @param listings those of one name, oldest first. The last that had a lot decides */
     LotChanges(Reader reader, List<AuctionInfo> listings) {
         listings.reversed().stream().takeWhile(auction -> auction.stage() != Stage.SETTLED).toList().reversed().stream()
-                .dropWhile(auction -> auction.withdrawnLots().isEmpty() && auction.changes().isEmpty())
+                .dropWhile(auction ->
+                        auction.withdrawnLots().isEmpty() && auction.changes().isEmpty())
                 .forEachOrdered(auction -> follow(auction, Futures.await(reader.listing(auction.id()))));
     }
 
@@ -35,9 +36,12 @@ final class LotChanges {
         if (withdrawn.contains(lot.name())) {
             return Optional.empty();
         }
-        boolean outdated = lot.isDivisible() && outdatedMw.getOrDefault(lot.name(), Set.of()).contains(lot.offeredMw());
+        boolean outdated = lot.isDivisible()
+                && outdatedMw.getOrDefault(lot.name(), Set.of()).contains(lot.offeredMw());
         return Optional.of(
-                outdated ? new Imports.Offered(lot.offering(offeredMw.getOrDefault(lot.name(), 0)), row.reserve()) : row);
+                outdated
+                        ? new Imports.Offered(lot.offering(offeredMw.getOrDefault(lot.name(), 0)), row.reserve())
+                        : row);
     }
 
     private void follow(AuctionInfo auction, Listing listing) {
@@ -46,7 +50,9 @@ final class LotChanges {
         auction.withdrawnLots().forEach(lot -> withdrawn.add(lots.get(lot).name()));
         auction.capacity().amended().stream()
                 .map(level -> lots.get(level.lot()))
-                .forEach(lot -> outdatedMw.computeIfAbsent(lot.name(), _ -> new HashSet<>()).add(lot.offeredMw()));
+                .forEach(lot -> outdatedMw
+                        .computeIfAbsent(lot.name(), _ -> new HashSet<>())
+                        .add(lot.offeredMw()));
         listing.lots(auction.capacity()).forEach(lot -> offeredMw.put(lot.name(), lot.offeredMw()));
     }
 }

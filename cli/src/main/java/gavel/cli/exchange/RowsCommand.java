@@ -1,7 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.protocol.market.Curtailment;
-import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.LotColumns;
@@ -12,6 +10,8 @@ import gavel.client.read.LotRows;
 import gavel.client.read.WholeDay;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.market.Capacity;
+import gavel.protocol.market.Curtailment;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow;
 import gavel.sheet.Report;
@@ -66,7 +66,7 @@ final class RowsCommand extends ExchangeAction {
     }
 
     private static List<Line> lines(LotRows lot, Capacity capacity) {
-List<Curtailment.Rest> rests = lot.rests(capacity);
+        List<Curtailment.Rest> rests = lot.rests(capacity);
         List<Money> charges = lot.charges();
         return IntStream.range(0, charges.size())
                 .mapToObj(i -> new Line(lot, lot.rows().get(i), charges.get(i), rests.get(i)))

@@ -1,12 +1,8 @@
 package gavel.cli.exchange;
 
-import java.util.List;
-import gavel.wire.Digest;
-import gavel.sheet.Texts;
-import gavel.protocol.api.AuctionInfo;
-import gavel.cli.Words;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.cli.Words;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Futures;
@@ -14,7 +10,11 @@ import gavel.client.Reader;
 import gavel.client.UrgentOrder;
 import gavel.core.host.Timer;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Outcome;
+import gavel.sheet.Texts;
+import gavel.wire.Digest;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -53,8 +53,8 @@ abstract class UrgentAction extends ExchangeAction {
     /** A command's words name one listing for ever, so that no repeat can hit the auction that took its place. */
     final Digest onlyListing(Client client, String auction) {
         if (auction.matches("[0-9a-f]{64}")) {
- return Digest.fromHex(auction);
-}
+            return Digest.fromHex(auction);
+        }
         List<AuctionInfo> named;
         try {
             named = Futures.await(reader(client).auctions()).stream()

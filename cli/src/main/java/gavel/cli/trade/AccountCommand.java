@@ -1,6 +1,5 @@
 package gavel.cli.trade;
 
-import gavel.protocol.market.Curtailment;
 import gavel.cli.Action;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
@@ -22,6 +21,7 @@ import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.market.Curtailment;
 import gavel.protocol.market.Product;
 import gavel.sheet.Report;
 import gavel.wire.Digest;
@@ -197,8 +197,16 @@ public final class AccountCommand {
                     table.isText() ? report : report.exportOf(auction.id()),
                     won,
                     "%s won %s in %s and owes %s, which settlement takes from its funds.%s"
-                            .formatted(trader.name(), Words.count(won.size(), "lot"), auction.name(), owed,
-curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(won.stream().map(Award::refund))) : ""));
+                            .formatted(
+                                    trader.name(),
+                                    Words.count(won.size(), "lot"),
+                                    auction.name(),
+                                    owed,
+                                    curtailed
+                                            ? " Curtailments have refunded %s of that."
+                                                    .formatted(Words.sum(
+                                                            won.stream().map(Award::refund)))
+                                            : ""));
             return Exit.OK;
         }
 
@@ -214,16 +222,20 @@ curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(won.st
                         .column("filled", award -> won(award).filled())
                         .column("charge", Award::charge);
                 if (curtailed) {
-                    report.column("left", award -> award.curtailed().map(Curtailment.Rest::leftMw).or(() -> won(award).filled()))
+                    report.column(
+                                    "left",
+                                    award -> award.curtailed()
+                                            .map(Curtailment.Rest::leftMw)
+                                            .or(() -> won(award).filled()))
                             .column("refunded", Award::refund);
                 }
                 report.column(
-                                "references",
-                                award -> award.bids().stream()
-                                        .map(Award.Part::reference)
-                                        .filter(text -> !text.isEmpty())
-                                        .distinct()
-                                        .collect(Collectors.joining("; ")));
+                        "references",
+                        award -> award.bids().stream()
+                                .map(Award.Part::reference)
+                                .filter(text -> !text.isEmpty())
+                                .distinct()
+                                .collect(Collectors.joining("; ")));
             }
             return listing.lots().stream().allMatch(Listing.Lot::isDivisible)
                     ? report
@@ -240,7 +252,7 @@ curtailed ? " Curtailments have refunded %s of that.".formatted(Words.sum(won.st
                     Optional.of(award.askedMw()).filter(_ -> divisible),
                     Optional.of(award.wonMw()).filter(_ -> divisible),
                     award.charge(),
-award.curtailed(),
+                    award.curtailed(),
                     award.bids());
         }
     }

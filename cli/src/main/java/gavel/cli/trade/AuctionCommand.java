@@ -1,6 +1,5 @@
 package gavel.cli.trade;
 
-import gavel.protocol.market.Capacity;
 import gavel.cli.AuctionOption;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
@@ -14,6 +13,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.Capacity;
 import gavel.protocol.market.MarketRules;
 import gavel.protocol.market.Product;
 import gavel.protocol.tally.Bulletin;
@@ -153,7 +153,9 @@ public final class AuctionCommand {
                                     Words.count(lots.size(), "lot"),
                                     Words.time(auction.closeNs()),
                                     state(auction, clockNs),
-                                    Words.market(listing, auction.capacity()).map(" "::concat).orElse("")));
+                                    Words.market(listing, auction.capacity())
+                                            .map(" "::concat)
+                                            .orElse("")));
             return Exit.OK;
         }
     }
@@ -199,7 +201,8 @@ public final class AuctionCommand {
             }
             if (!capacity.curtailed().isEmpty()) {
                 Map<String, Integer> cutMw = capacity.curtailed().stream()
-                        .collect(Collectors.toMap(it -> listing.lots().get(it.lot()).name(), Capacity.Level::mw));
+                        .collect(Collectors.toMap(
+                                it -> listing.lots().get(it.lot()).name(), Capacity.Level::mw));
                 report.column("curtailed_to_mw", lot -> Optional.ofNullable(cutMw.get(lot.lot())));
             }
             if (!table.isText()) {

@@ -70,7 +70,14 @@ public record Audit(
      * @param rows how many slots have each status
      */
     public record Totals(
-            long batches, long entries, Map<String, Long> rows, int lots, long sold, Books money, CapacityChanges capacity, Basis basis) {}
+            long batches,
+            long entries,
+            Map<String, Long> rows,
+            int lots,
+            long sold,
+            Books money,
+            CapacityChanges capacity,
+            Basis basis) {}
 
     /** The lots that were cleared with amended MW, and the curtailments that the export has. */
     public record CapacityChanges(int amendedLots, int curtailments, int curtailedLots, String refunded) {}
@@ -147,7 +154,7 @@ public record Audit(
             entries += outcome.entries();
             outcome.rows().rows().forEach(row -> {
                 books.add(row);
-curtailments.add(row);
+                curtailments.add(row);
                 statuses.merge(row.status(), 1L, Long::sum);
             });
         }
@@ -161,8 +168,15 @@ curtailments.add(row);
         Map<String, Long> rows = new LinkedHashMap<>();
         statuses.forEach((status, count) -> rows.put(status.toString(), count));
         long sold = lots.stream().filter(lot -> lot.price().isPresent()).count();
-        return Optional.of(
-                new Totals(batches, entries, rows, lots.size(), sold, books.close(export, findings), curtailments.close(findings), day.basis()));
+        return Optional.of(new Totals(
+                batches,
+                entries,
+                rows,
+                lots.size(),
+                sold,
+                books.close(export, findings),
+                curtailments.close(findings),
+                day.basis()));
     }
 
     private static long[] reserves(Settled day, Export export) {

@@ -32,10 +32,12 @@ final class Curtailments {
     Curtailments(Settled day, Export export, Findings findings) {
         this.day = day;
         if (export.has(Export.CURTAILMENTS)) {
-            findings.attempt(() -> export.read(Export.CURTAILMENTS)).orElse(List.of())
+            findings.attempt(() -> export.read(Export.CURTAILMENTS))
+                    .orElse(List.of())
                     .forEach(block -> findings.attempt(() -> orders.add(order(block))));
         }
-        orders.forEach(order -> order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
+        orders.forEach(order ->
+                order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
     }
 
     void add(RevealedRow row) {
@@ -52,9 +54,13 @@ final class Curtailments {
         for (Instruction.Curtail order : orders) {
             SortedMap<String, BigDecimal> shortBy = new TreeMap<>();
             for (Capacity.Level level : order.lots()) {
-                int fromMw = Optional.ofNullable(cutToMw.put(level.lot(), level.mw())).orElse(Integer.MAX_VALUE);
-                wonMw.getOrDefault(lot(level.lot()).name(), Map.of()).forEach((account, mw) -> shortBy.merge(
-                        account, cost(level.lot(), mw, fromMw).subtract(cost(level.lot(), mw, level.mw())), BigDecimal::add));
+                int fromMw = Optional.ofNullable(cutToMw.put(level.lot(), level.mw()))
+                        .orElse(Integer.MAX_VALUE);
+                wonMw.getOrDefault(lot(level.lot()).name(), Map.of())
+                        .forEach((account, mw) -> shortBy.merge(
+                                account,
+                                cost(level.lot(), mw, fromMw).subtract(cost(level.lot(), mw, level.mw())),
+                                BigDecimal::add));
             }
             for (Instruction.Transfer refund : order.refunds()) {
                 shortBy.merge(refund.account(), euros(refund.amount()).negate(), BigDecimal::add);
@@ -63,8 +69,12 @@ final class Curtailments {
             shortBy.values().removeIf(euros -> euros.signum() == 0);
             shortBy.forEach((account, euros) -> findings.add(Finding.of(
                     Finding.Kind.REFUND,
-                    "curtailment %d refunds %s %s too %s".formatted(
-                            order.earlier() + 1, account, euros.abs().toPlainString(), euros.signum() > 0 ? "little" : "much"))));
+                    "curtailment %d refunds %s %s too %s"
+                            .formatted(
+                                    order.earlier() + 1,
+                                    account,
+                                    euros.abs().toPlainString(),
+                                    euros.signum() > 0 ? "little" : "much"))));
         }
         return new Audit.CapacityChanges(
                 day.auction().capacity().amended().size(), orders.size(), cutToMw.size(), refunded.toPlainString());
@@ -79,7 +89,8 @@ final class Curtailments {
         }
         long leftMw = awardMw * Math.min(toMw, soldMw) / soldMw;
         return euros(result.price().orElse(Money.ZERO))
-                .multiply(BigDecimal.valueOf(leftMw * lot(lot).product().orElseThrow().minutes()))
+                .multiply(BigDecimal.valueOf(
+                        leftMw * lot(lot).product().orElseThrow().minutes()))
                 .divide(BigDecimal.valueOf(60), 2, RoundingMode.HALF_UP);
     }
 
@@ -97,7 +108,8 @@ final class Curtailments {
         }
         throw new Fault(
                 Finding.Kind.FILE,
-                "part %d of %s is not this auction's next curtailment".formatted(orders.size() + 1, Export.CURTAILMENTS.name()));
+                "part %d of %s is not this auction's next curtailment"
+                        .formatted(orders.size() + 1, Export.CURTAILMENTS.name()));
     }
 
     private Listing.Lot lot(int position) {

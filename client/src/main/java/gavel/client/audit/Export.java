@@ -1,6 +1,5 @@
 package gavel.client.audit;
 
-import gavel.protocol.log.Block;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.Names;
@@ -11,6 +10,7 @@ import gavel.protocol.lane.BatchHeader;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.log.Block;
 import gavel.protocol.log.History;
 import gavel.protocol.opening.OpenedChunk;
 import gavel.protocol.tally.ProvedPage;

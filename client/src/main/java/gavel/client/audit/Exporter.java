@@ -110,7 +110,11 @@ public final class Exporter {
         if (!ended.capacity().curtailedAt().isEmpty()) {
             export.write(
                     Export.CURTAILMENTS,
-                    each(ended.capacity().curtailedAt(), height -> archive.blocks(height, height, credential).join().getFirst()));
+                    each(
+                            ended.capacity().curtailedAt(),
+                            height -> archive.blocks(height, height, credential)
+                                    .join()
+                                    .getFirst()));
         }
         Export.Manifest manifest = new Export.Manifest(
                 cluster.id(),

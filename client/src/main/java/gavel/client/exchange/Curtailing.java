@@ -61,10 +61,19 @@ public final class Curtailing {
         for (Capacity.Level level : levels) {
             Listing.Lot lot = lots.get(level.lot());
             Optional<Integer> earlierMw = auction.capacity().curtailedMw(level.lot());
-            int soldMw = day.result().lots().get(level.lot()).cleared().map(LotResult.Cleared::soldMw).orElse(0);
+            int soldMw = day.result()
+                    .lots()
+                    .get(level.lot())
+                    .cleared()
+                    .map(LotResult.Cleared::soldMw)
+                    .orElse(0);
             if (level.mw() > earlierMw.orElse(lot.offeredMw())) {
-                mistakes.add("lot %s %s %d MW, and a curtailment cannot raise that to %d".formatted(
-                        lot.name(), earlierMw.isPresent() ? "has been cut to" : "offered", earlierMw.orElse(lot.offeredMw()), level.mw()));
+                mistakes.add("lot %s %s %d MW, and a curtailment cannot raise that to %d"
+                        .formatted(
+                                lot.name(),
+                                earlierMw.isPresent() ? "has been cut to" : "offered",
+                                earlierMw.orElse(lot.offeredMw()),
+                                level.mw()));
             } else if (level.mw() < earlierMw.orElse(soldMw)) {
                 cuts.add(level);
             }
@@ -79,7 +88,8 @@ public final class Curtailing {
         SortedMap<String, Money> all = new TreeMap<>();
         day.eachLot(lots::contains, lot -> {
                     Map<String, Money> added = new HashMap<>(lot.refundsByWinner(after));
-                    lot.refundsByWinner(auction.capacity()).forEach((account, paid) -> added.merge(account, paid, Money::minus));
+                    lot.refundsByWinner(auction.capacity())
+                            .forEach((account, paid) -> added.merge(account, paid, Money::minus));
                     return added;
                 })
                 .forEachOrdered(added -> added.forEach((account, refund) -> all.merge(account, refund, Money::plus)));
@@ -100,7 +110,9 @@ public final class Curtailing {
                 .body()
                 .commands()
                 .stream()
-                .flatMap(command -> command instanceof Command.Settle settle ? settle.settlement().shards().stream() : Stream.empty())
+                .flatMap(command -> command instanceof Command.Settle settle
+                        ? settle.settlement().shards().stream()
+                        : Stream.empty())
                 .toList();
     }
 }

@@ -1,10 +1,9 @@
 package gavel.client.read;
 
-import gavel.protocol.market.Curtailment;
-import gavel.protocol.market.Capacity;
-import java.util.Optional;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Capacity;
+import gavel.protocol.market.Curtailment;
 import gavel.protocol.market.Delivery;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -75,14 +75,18 @@ public record LotRows(int position, Listing.Lot lot, LotResult result, List<Reve
     public Map<String, Money> refundsByWinner(Capacity capacity) {
         return result.curtailment(lot, capacity.curtailedMw(position))
                 .map(cut -> wonMw().entrySet().stream()
-                        .collect(Collectors.toMap(Map.Entry::getKey, won -> cut.of(won.getValue()).refund())))
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, won -> cut.of(won.getValue()).refund())))
                 .orElse(Map.of());
     }
 
     private Map<String, Integer> wonMw() {
         return rows.stream()
                 .filter(row -> row.status() == Status.WON)
-                .collect(Collectors.toMap(RevealedRow::account, row -> row.megawatts().orElseThrow().filled(), Integer::sum));
+                .collect(Collectors.toMap(
+                        RevealedRow::account,
+                        row -> row.megawatts().orElseThrow().filled(),
+                        Integer::sum));
     }
 
     private Money charge(long mw) {

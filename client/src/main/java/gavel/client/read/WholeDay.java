@@ -1,6 +1,5 @@
 package gavel.client.read;
 
-import java.util.function.IntPredicate;
 import gavel.client.Client;
 import gavel.client.Credential;
 import gavel.client.Futures;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;

@@ -4,11 +4,15 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Capacity;
+import gavel.protocol.market.Curtailment;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
+import gavel.protocol.tally.ProvedLot;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Status;
 import gavel.protocol.tally.Win;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * What an account has won on one lot, from the verified result.
@@ -26,9 +31,17 @@ import java.util.Set;
  * @param price a divisible lot's clearing price for each MWh, or else the winning amount
  * @param askedMw by all of the account's valid bids there. Like {@code wonMw}, it is 0 on a lot that is sold whole
  * @param charge what settlement takes for the lot. It is rounded once, so the bids have no charges of their own
+ * @param curtailed what is left of it, and what is refunded of the charge, if the exchange has cut the lot since
  * @param bids those that won, dearest first
  */
-public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money charge, List<Part> bids) {
+public record Award(
+        Listing.Lot lot,
+        Money price,
+        long askedMw,
+        int wonMw,
+        Money charge,
+        Optional<Curtailment.Rest> curtailed,
+        List<Part> bids) {
     private static final Set<Status> VALID = Set.of(Status.WON, Status.LOST);
 
     /**
@@ -38,6 +51,41 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
      */
     public record Part(
             Digest slot, Money amount, Optional<Integer> quantity, Optional<Integer> filled, String reference) {}
+
+    public Money refund() {
+        return curtailed.map(Curtailment.Rest::refund).orElse(Money.ZERO);
+    }
+
+    /**
+     * The same awards after these curtailments.
+     *
+     * @param results reads those of the lots at some positions, in that order
+     */
+    static List<Award> curtailed(
+            List<Award> awards, Listing listing, Capacity capacity, Function<List<Integer>, List<ProvedLot>> results) {
+        if (capacity.curtailed().isEmpty()) {
+            return awards;
+        }
+        Set<Listing.Lot> won = awards.stream().map(Award::lot).collect(toSet());
+        List<Integer> cut = capacity.curtailed().stream()
+                .map(Capacity.Level::lot)
+                .filter(lot -> won.contains(listing.lots().get(lot)))
+                .toList();
+        Map<String, ProvedLot> byName =
+                results.apply(cut).stream().collect(toMap(lot -> lot.result().lot(), lot -> lot));
+        return awards.stream()
+                .map(it -> new Award(
+                        it.lot,
+                        it.price,
+                        it.askedMw,
+                        it.wonMw,
+                        it.charge,
+                        Optional.ofNullable(byName.get(it.lot.name()))
+                                .flatMap(lot -> lot.result().curtailment(it.lot, capacity.curtailedMw(lot.lot())))
+                                .map(curtailment -> curtailment.of(it.wonMw)),
+                        it.bids))
+                .toList();
+    }
 
     /** From what the account's shard has signed. The folder's bids give only the references. */
     static List<Award> of(Listing listing, List<Win> wins, List<OwnBid> stored) {
@@ -55,7 +103,7 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
                             .toList();
                     return lot.isDivisible()
                             ? share(lot, win.price(), win.askedMw(), won)
-                            : new Award(lot, win.price(), 0, 0, win.price(), won);
+                            : new Award(lot, win.price(), 0, 0, win.price(), Optional.empty(), won);
                 })
                 .toList();
     }
@@ -123,7 +171,7 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
 
     private static Award whole(Listing.Lot lot, Offer offer, String reference) {
         Part bid = new Part(offer.slot(), offer.amount(), Optional.empty(), Optional.empty(), reference);
-        return new Award(lot, offer.amount(), 0, 0, offer.amount(), List.of(bid));
+        return new Award(lot, offer.amount(), 0, 0, offer.amount(), Optional.empty(), List.of(bid));
     }
 
     private static Optional<Award> share(Listing.Lot lot, Money price, List<Part> valid) {
@@ -143,6 +191,7 @@ public record Award(Listing.Lot lot, Money price, long askedMw, int wonMw, Money
                 askedMw,
                 wonMw,
                 charge,
+                Optional.empty(),
                 won.stream()
                         .sorted(Comparator.comparing(Part::amount).reversed())
                         .toList());

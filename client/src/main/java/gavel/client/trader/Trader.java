@@ -152,14 +152,20 @@ public final class Trader {
         }
     }
 
-    /** What the account won and owes, lot by lot, as a quorum has signed it. It waits for the result. */
+    /** What the account won and owes, lot by lot, as a quorum has signed it. It waits for the result. The curtailments are those
+     * that {@code auction} shows, so read that anew to see later ones. */
     public List<Award> awards(AuctionInfo auction) {
         Listing listing = bids(auction).listing();
-        return signedWins(auction, listing)
+        List<Award> won = signedWins(auction, listing)
                 .map(wins -> wins.isEmpty()
                         ? List.<Award>of()
                         : Award.of(listing, wins, bids(auction).stored()))
                 .orElseGet(() -> awards(auction, result(auction)));
+        return Award.curtailed(
+                won,
+                listing,
+                auction.capacity(),
+                lots -> Futures.await(client.reader().lots(auction.id(), lots)));
     }
 
     /** The results of the lots in {@link #awards}. */

@@ -60,8 +60,8 @@ final class UrgentOrders {
                 .anyMatch(other -> other.instruction().equals(order.instruction())
                         && other.issuedNs() <= order.issuedNs()
                         && other.height() >= order.height()
-// Another amendment may lie between the two.
-&& (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
+                        // Another amendment may lie between the two.
+                        && (other.equals(order) || !(order.instruction() instanceof Instruction.Amend)));
     }
 
     /** The block that a leader proposes before any other. */

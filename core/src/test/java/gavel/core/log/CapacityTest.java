@@ -50,7 +50,8 @@ class CapacityTest {
 
     @Test
     void noDateOrHeightLetsOneOutliveAnAmendmentThatWasSignedAfterItsBlock() {
-        give(Order.sign(market.cluster, market.keys.exchange(), NOON - 1, new Order.After(Long.MAX_VALUE, amend(0, 1))));
+        give(Order.sign(
+                market.cluster, market.keys.exchange(), NOON - 1, new Order.After(Long.MAX_VALUE, amend(0, 1))));
         give(amend(0, 70));
         assertThat(offeredMw()).containsExactly(70, 100, 0);
     }
@@ -63,13 +64,21 @@ class CapacityTest {
         net.kill(2, 0);
         net.kill(3, 0);
         for (int mw : List.of(60, 80, 60)) {
-            net.log(1).hold(market.order(1, amend(0, mw)), holds -> assertThat(holds).isTrue());
+            net.log(1)
+                    .hold(
+                            market.order(1, amend(0, mw)),
+                            holds -> assertThat(holds).isTrue());
             net.runMs(100);
         }
         net.kill(1, 0);
         net.start(1, 2, 3);
         net.logs().forEach(log -> log.submit(market.close("day", 0)));
-        net.msUntil(() -> net.log(1).ledger().auction(market.id("day")).orElseThrow().cut(0).isPresent());
+        net.msUntil(() -> net.log(1)
+                .ledger()
+                .auction(market.id("day"))
+                .orElseThrow()
+                .cut(0)
+                .isPresent());
         ledger = net.log(1).ledger();
         assertThat(offeredMw()).containsExactly(60, 100, 0);
     }
@@ -95,11 +104,16 @@ class CapacityTest {
         List<RowsStored> morning = settle("morning", 500);
         restart();
 
-        assertThat(give(curtail(1, 0, "alice", 181, day))).isEqualTo(new Outcome.Refused(Refusal.REFUND_TOO_LARGE, "alice"));
+        assertThat(give(curtail(1, 0, "alice", 181, day)))
+                .isEqualTo(new Outcome.Refused(Refusal.REFUND_TOO_LARGE, "alice"));
         assertThat(give(curtail(1, 0, "bob", 1, day))).isEqualTo(new Outcome.Refused(Refusal.REFUND_TOO_LARGE, "bob"));
         assertThat(give(curtail(1, 0, "alice", 181, morning))).isEqualTo(refused(Refusal.REFUND_TOO_LARGE));
         RowsStored forged = new RowsStored(
-                market.id("day"), 0, day.getFirst().revealed(), morning.getFirst().charges(), day.getFirst().certificate());
+                market.id("day"),
+                0,
+                day.getFirst().revealed(),
+                morning.getFirst().charges(),
+                day.getFirst().certificate());
         assertThat(give(curtail(1, 0, "alice", 181, List.of(forged)))).isEqualTo(refused(Refusal.REFUND_TOO_LARGE));
         assertThat(give(curtail(1, 0, "alice", 180, day))).isEqualTo(APPLIED);
 
@@ -125,7 +139,8 @@ class CapacityTest {
         settle("morning", 0);
         behind.restore(ledger.snapshot());
         assertThat(behind.ended(0).capacity().curtailedMw(0)).contains(60);
-        assertThat(behind.snapshot().pages()).containsExactlyElementsOf(ledger.snapshot().pages());
+        assertThat(behind.snapshot().pages())
+                .containsExactlyElementsOf(ledger.snapshot().pages());
     }
 
     private Instruction amend(int lot, int mw) {
@@ -142,7 +157,9 @@ class CapacityTest {
     }
 
     private List<Integer> offeredMw() {
-        return IntStream.range(0, 3).mapToObj(ledger.auction(market.id("day")).orElseThrow()::offeredMw).toList();
+        return IntStream.range(0, 3)
+                .mapToObj(ledger.auction(market.id("day")).orElseThrow()::offeredMw)
+                .toList();
     }
 
     private List<RowsStored> settle(String name, long cents) {

@@ -56,7 +56,7 @@ class FullLedgerTest {
                         new Digest(i, 0, 0, 0),
                         "day-" + i,
                         1,
-Optional.empty(),
+                        Optional.empty(),
                         1,
                         2L * i + 1,
                         0,
@@ -77,7 +77,8 @@ Optional.empty(),
                 Optional.empty(),
                 List.of(),
                 Optional.empty(),
-                Optional.empty(), Optional.empty());
+                Optional.empty(),
+                Optional.empty());
     }
 
     private static Outcome give(Market exchange, Ledger ledger, Instruction instruction) {

@@ -390,7 +390,8 @@ class LedgerTest {
                 real.upgrade(),
                 real.inheritedNames(),
                 real.lines(),
-                real.v5(), real.v6());
+                real.v5(),
+                real.v6());
 
         Ledger empty = new Ledger(KEYS.cluster());
         assertThatIllegalArgumentException().isThrownBy(() -> empty.restore(forged));

@@ -1,8 +1,5 @@
 package gavel.core.log;
 
-import java.util.TreeMap;
-import gavel.protocol.tally.Charges;
-import gavel.protocol.market.Product;
 import gavel.core.TestCluster;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.VerifyingKey;
@@ -21,12 +18,14 @@ import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
+import gavel.protocol.market.Product;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.opening.ProvedBlind;
 import gavel.protocol.quorum.Boots;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Vote;
 import gavel.protocol.tally.CertifiedResult;
+import gavel.protocol.tally.Charges;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.Offer;
 import gavel.protocol.tally.Result;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Makes valid commands for a test cluster: the exchange's orders, and what its validators would certify. */
@@ -116,7 +116,9 @@ final class Market {
 
     Instruction.ListAuction list(String name) {
         Sealer sealer = new Sealer(cluster, id(name));
-        return new Instruction.ListAuction(listing(name), sealer.reserves(Collections.nCopies(listing(name).lots().size(), Money.ZERO), new Random(1)));
+        return new Instruction.ListAuction(
+                listing(name),
+                sealer.reserves(Collections.nCopies(listing(name).lots().size(), Money.ZERO), new Random(1)));
     }
 
     /** Otherwise all close together, and so in the order listed. */
@@ -128,7 +130,12 @@ final class Market {
     /** Its first two lots offer 100 MW each, and the third is sold whole. */
     Instruction.ListAuction listMegawatts(String name, long closeNs) {
         Product product = Product.megawatts(100, 60);
-        lots.put(name, List.of(Listing.Lot.named("a").with(product), Listing.Lot.named("b").with(product), Listing.Lot.named("lot")));
+        lots.put(
+                name,
+                List.of(
+                        Listing.Lot.named("a").with(product),
+                        Listing.Lot.named("b").with(product),
+                        Listing.Lot.named("lot")));
         return list(name, closeNs);
     }
 
@@ -180,7 +187,8 @@ final class Market {
     }
 
     private Listing listing(String name) {
-        return new Listing(name, closes.getOrDefault(name, 1L), lots.getOrDefault(name, List.of(Listing.Lot.named("lot"))));
+        return new Listing(
+                name, closes.getOrDefault(name, 1L), lots.getOrDefault(name, List.of(Listing.Lot.named("lot"))));
     }
 
     /** The orders that give the final state of this cluster's ledger to the next. */

@@ -51,7 +51,17 @@ class RefillTest {
                         9,
                         List.of(),
                         List.of(),
-                        List.of(new Ended(AUCTION, "monday", 0, Optional.empty(), 1, 1, 0, 9, Optional.empty(), Optional.empty())),
+                        List.of(new Ended(
+                                AUCTION,
+                                "monday",
+                                0,
+                                Optional.empty(),
+                                1,
+                                1,
+                                0,
+                                9,
+                                Optional.empty(),
+                                Optional.empty())),
                         new OrderMemory.Image(0, List.of(), List.of()),
                         Optional.empty(),
                         Optional.empty(),
@@ -59,7 +69,8 @@ class RefillTest {
                         Optional.empty(),
                         List.of(),
                         Optional.empty(),
-                        Optional.empty(), Optional.empty()));
+                        Optional.empty(),
+                        Optional.empty()));
         self.activate();
         refill = new Refill(
                 self,

@@ -860,6 +860,7 @@ components:
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
         edition: {$ref: "#/components/schemas/Edition"}
         lots: {type: integer}
+        changes: {$ref: "#/components/schemas/Capacity"}
         stage: {$ref: "#/components/schemas/Stage"}
         withdrawn: {type: array, items: {type: integer}}
         reason: {type: string}
@@ -959,6 +960,20 @@ components:
       properties:
         pages: {type: integer}
         bytes: {type: string, contentEncoding: base16}
+    Capacity:
+      type: object
+      required: [amendments, amended, curtailed, curtailedAt]
+      properties:
+        amendments: {type: integer}
+        amended: {type: array, items: {$ref: "#/components/schemas/Capacity.Level"}}
+        curtailed: {type: array, items: {$ref: "#/components/schemas/Capacity.Level"}}
+        curtailedAt: {type: array, items: {type: integer, format: int64}}
+    Capacity.Level:
+      type: object
+      required: [lot, mw]
+      properties:
+        lot: {type: integer}
+        mw: {type: integer}
     Certificate:
       type: object
       required: [cohorts]
@@ -1164,6 +1179,7 @@ components:
         id: {$ref: "#/components/schemas/Digest"}
         name: {type: string}
         closeNs: {type: string, pattern: '^-?[0-9]+$'}
+        changes: {$ref: "#/components/schemas/Capacity"}
         lots: {type: integer}
         listedAt: {type: integer, format: int64}
         base: {type: integer, format: int64}
@@ -1210,6 +1226,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
         - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
+        - {$ref: "#/components/schemas/Instruction.Amend"}
+        - {$ref: "#/components/schemas/Instruction.Curtail"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1233,6 +1251,8 @@ components:
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
           withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
+          amend: "#/components/schemas/Instruction.Amend"
+          curtail: "#/components/schemas/Instruction.Curtail"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1252,6 +1272,13 @@ components:
       properties:
         account: {type: string}
         bids: {type: integer}
+    Instruction.Amend:
+      type: object
+      required: [type, auction, lots]
+      properties:
+        type: {type: string, enum: [amend]}
+        auction: {$ref: "#/components/schemas/Digest"}
+        lots: {type: array, items: {$ref: "#/components/schemas/Capacity.Level"}}
     Instruction.Cancel:
       type: object
       required: [type, auction, reason]
@@ -1274,6 +1301,16 @@ components:
         type: {type: string, enum: [credit]}
         reference: {type: string}
         transfers: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+    Instruction.Curtail:
+      type: object
+      required: [type, auction, earlier, lots, refunds, charged]
+      properties:
+        type: {type: string, enum: [curtail]}
+        auction: {$ref: "#/components/schemas/Digest"}
+        earlier: {type: integer}
+        lots: {type: array, items: {$ref: "#/components/schemas/Capacity.Level"}}
+        refunds: {type: array, items: {$ref: "#/components/schemas/Instruction.Transfer"}}
+        charged: {type: array, items: {$ref: "#/components/schemas/RowsStored"}}
     Instruction.Drop:
       type: object
       required: [type, topic]
@@ -1527,6 +1564,8 @@ components:
         - {$ref: "#/components/schemas/Instruction.PayOutV1"}
         - {$ref: "#/components/schemas/Instruction.Cancel"}
         - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
+        - {$ref: "#/components/schemas/Instruction.Amend"}
+        - {$ref: "#/components/schemas/Instruction.Curtail"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1551,6 +1590,8 @@ components:
           pay_out_v1: "#/components/schemas/Instruction.PayOutV1"
           cancel: "#/components/schemas/Instruction.Cancel"
           withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
+          amend: "#/components/schemas/Instruction.Amend"
+          curtail: "#/components/schemas/Instruction.Curtail"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1799,7 +1840,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, older_rules, sold_whole, not_settled, cut_further, refund_too_large]
     Replies.Acceptance:
       type: object
       required: [accepted]
@@ -1994,6 +2035,16 @@ components:
         identity: {$ref: "#/components/schemas/VerifyingKey"}
         tlsPin: {$ref: "#/components/schemas/Digest"}
         endpoints: {type: array, items: {$ref: "#/components/schemas/Roster.Endpoint"}}
+    RowsStored:
+      type: object
+      required: [type, auction, shard, revealed, certificate]
+      properties:
+        type: {type: string, enum: [rows_stored]}
+        auction: {$ref: "#/components/schemas/Digest"}
+        shard: {type: integer}
+        revealed: {$ref: "#/components/schemas/Digest"}
+        charges: {$ref: "#/components/schemas/Charges"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
     Scalar:
       {type: string, pattern: '^[0-9a-f]{64}$'}
     SealedScalar:

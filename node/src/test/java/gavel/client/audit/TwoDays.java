@@ -147,7 +147,8 @@ public final class TwoDays {
                 real.upgrade(),
                 real.inheritedNames(),
                 real.lines(),
-                real.v5(), real.v6());
+                real.v5(),
+                real.v6());
         Checkpoint checkpoint = Checkpoint.of(
                 snapshot, quiet.read(Export.BALANCES).getFirst().checkpoint().block(), snapshot.pages());
         List<Block> blocks = export.read(Export.LOG).getFirst().blocks().stream()

@@ -1,12 +1,12 @@
 package gavel.protocol.api;
 
-import gavel.protocol.market.Capacity;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.market.Capacity;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import java.util.Collections;
@@ -52,7 +52,7 @@ public record AuctionInfo(
                     ended.closeNs(),
                     ledger.rules(ended).field(),
                     ended.lots(),
-ended.changes(),
+                    ended.changes(),
                     ended.stage(),
                     ended.withdrawn(),
                     ended.cancelled());
@@ -67,7 +67,7 @@ ended.changes(),
                 listing.closeNs(),
                 auction.rules().field(),
                 listing.lots().size(),
-auction.capacity().field(),
+                auction.capacity().field(),
                 auction.stage(),
                 Ended.unlessEmpty(auction.withdrawnLots()),
                 Optional.empty());

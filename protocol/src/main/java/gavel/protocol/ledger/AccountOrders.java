@@ -57,8 +57,8 @@ final class AccountOrders {
 
     /** As with a credit, a waiting payout does not make up from it what charges took. */
     Ruling refund(List<Transfer> refunds) {
-        refunds.forEach(refund ->
-                put(get(refund.account()).withPayoutsCutToBalance().refund(refund.amount())));
+        refunds.forEach(
+                refund -> put(get(refund.account()).withPayoutsCutToBalance().refund(refund.amount())));
         return ruling();
     }
 

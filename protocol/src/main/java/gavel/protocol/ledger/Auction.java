@@ -1,11 +1,11 @@
 package gavel.protocol.ledger;
 
-import gavel.protocol.market.Capacity;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.protocol.Edition;
 import gavel.protocol.Listing;
 import gavel.protocol.close.Cut;
+import gavel.protocol.market.Capacity;
 import gavel.protocol.opening.Blind;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Charges;

@@ -1,7 +1,7 @@
 package gavel.protocol.ledger;
 
-import gavel.protocol.market.Capacity;
 import gavel.protocol.Edition;
+import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,7 +114,9 @@ final class Auctions {
     }
 
     private static int rows(Capacity capacity) {
-        return capacity.amended().size() + capacity.curtailed().size() + capacity.curtailedAt().size();
+        return capacity.amended().size()
+                + capacity.curtailed().size()
+                + capacity.curtailedAt().size();
     }
 
     List<Amendments> amendments() {

@@ -1,7 +1,5 @@
 package gavel.protocol.ledger;
 
-import gavel.protocol.tally.RowsStored;
-import gavel.protocol.market.Capacity;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.crypto.tdh2.Ciphertext;
 import gavel.crypto.tdh2.ThresholdKey;
@@ -11,6 +9,8 @@ import gavel.protocol.Money;
 import gavel.protocol.Names;
 import gavel.protocol.Roster;
 import gavel.protocol.bid.Amounts;
+import gavel.protocol.market.Capacity;
+import gavel.protocol.tally.RowsStored;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;

@@ -61,7 +61,8 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
                         .count(),
                 name);
         // An effect runs at the height of its own block, which its signer cannot have seen.
-        return Ruling.applied(() -> auction.amend(auction.amendments().with(lots, Math.min(order.height(), ledger.height() - 1), order.issuedNs())));
+        return Ruling.applied(() -> auction.amend(
+                auction.amendments().with(lots, Math.min(order.height(), ledger.height() - 1), order.issuedNs())));
     }
 
     /** The ledger has no rows, so it only bounds the refunds. Audits and traders work them out. */
@@ -81,7 +82,8 @@ record LotOrders(Ledger ledger, Cluster cluster, Auctions auctions) {
         RefusedException.unless(order.earlier() == capacity.curtailedAt().size(), Refusal.TOO_OLD, name);
         RefusedException.unless(
                 order.lots().stream()
-                        .allMatch(it -> it.mw() <= capacity.curtailedMw(it.lot()).orElse(it.mw())),
+                        .allMatch(
+                                it -> it.mw() <= capacity.curtailedMw(it.lot()).orElse(it.mw())),
                 Refusal.CUT_FURTHER,
                 name);
         requireRoom(order.lots().size() + 1L, name);

@@ -86,7 +86,8 @@ final class OrderRules {
             case Instruction.ListAuction terms -> list(terms, true);
             case Instruction.ListAuctionV1 old -> list(old.current(), false);
             case Instruction.Cancel(Digest auction, var _, String reason) -> cancel(auction, reason);
-            case Instruction.WithdrawLots(Digest auction, var lots) -> lotOrders.withdraw(auction, lots, order.issuedNs());
+            case Instruction.WithdrawLots(Digest auction, var lots) ->
+                lotOrders.withdraw(auction, lots, order.issuedNs());
             case Instruction.Amend(Digest auction, var lots) -> lotOrders.amend(auction, lots, order);
             case Instruction.Curtail curtail -> lotOrders.curtail(curtail, draft);
             case Instruction.Drop _ -> Ruling.applied(() -> {});

@@ -42,7 +42,8 @@ public enum Refusal {
                     + " and the auction must have been listed by 4.0.0 or later"),
     TOO_MANY_DIVISIBLE_LOTS(
             "the divisible lots times the shards of the cluster may be at most 1,000,000; list them as several auctions"),
-    OLDER_RULES("this needs the rules of 6.0.0, and the auction was listed before them or the cluster has yet to adopt them"),
+    OLDER_RULES(
+            "this needs the rules of 6.0.0, and the auction was listed before them or the cluster has yet to adopt them"),
     SOLD_WHOLE("a lot that is sold whole has no megawatts to change"),
     NOT_SETTLED("only a settled auction has awards to cut; before its close, amend it"),
     CUT_FURTHER("a lot has been cut to less already, and a curtailment cannot be undone"),

@@ -108,7 +108,7 @@ public record Snapshot(
             List<String> inheritedNames,
             Optional<Lines> lines,
             Optional<V5> v5,
- Optional<V6> v6) {
+            Optional<V6> v6) {
         if (v6.isPresent()) {
             return 7;
         }
@@ -150,6 +150,6 @@ public record Snapshot(
                 + (version < 4 ? EMPTY_LIST_BYTES : 0)
                 + (version < 5 ? EMPTY_OPTIONAL_BYTES : 0)
                 + (version < 6 ? EMPTY_OPTIONAL_BYTES : 0)
- + (version < 7 ? EMPTY_OPTIONAL_BYTES : 0);
+                + (version < 7 ? EMPTY_OPTIONAL_BYTES : 0);
     }
 }

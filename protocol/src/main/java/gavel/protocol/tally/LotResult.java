@@ -1,8 +1,8 @@
 package gavel.protocol.tally;
 
-import gavel.protocol.market.Curtailment;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Curtailment;
 import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;

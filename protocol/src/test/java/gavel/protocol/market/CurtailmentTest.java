@@ -27,7 +27,10 @@ class CurtailmentTest {
             int wonMw = Arrays.stream(bids).sum();
             int soldMw = wonMw + random.nextInt(30);
             Curtailment cut = new Curtailment(
-                    new Delivery(1 + random.nextInt(60)), new Money(random.nextInt(20)), soldMw, random.nextInt(soldMw + 2));
+                    new Delivery(1 + random.nextInt(60)),
+                    new Money(random.nextInt(20)),
+                    soldMw,
+                    random.nextInt(soldMw + 2));
             int beforeMw = 0;
             int leftMw = 0;
             Money refund = Money.ZERO;

@@ -10,7 +10,6 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
-import gavel.protocol.tally.Settlement;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
@@ -30,6 +29,7 @@ import gavel.protocol.tally.ProvedPage;
 import gavel.protocol.tally.ProvedWins;
 import gavel.protocol.tally.Result;
 import gavel.protocol.tally.RevealedRow;
+import gavel.protocol.tally.Settlement;
 import gavel.protocol.tally.SlotFate;
 import gavel.protocol.tally.Status;
 import gavel.protocol.tally.Win;

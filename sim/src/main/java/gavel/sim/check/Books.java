@@ -2,16 +2,16 @@ package gavel.sim.check;
 
 import static gavel.sim.check.Invariant.MONEY_MATCHES_THE_MODEL;
 
-import gavel.protocol.ledger.Order;
-import java.util.Comparator;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Edition;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.ledger.Order;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -138,7 +138,8 @@ final class Books {
         for (Instruction.Transfer refund : order.refunds()) {
             long cents = refund.amount().cents();
             MONEY_MATCHES_THE_MODEL.require(
-                    refunded.merge(refund.account(), cents, Long::sum) <= chargedCents.getOrDefault(refund.account(), 0L),
+                    refunded.merge(refund.account(), cents, Long::sum)
+                            <= chargedCents.getOrDefault(refund.account(), 0L),
                     () -> refund.account() + " was refunded more than it was charged");
             credit(refund.account(), 0, Edition.NEWEST);
             charge(refund.account(), -cents);
@@ -238,7 +239,7 @@ final class Books {
                 funds,
                 Objects.requireNonNull(enrolledByFirstCut.get(auction)),
                 Set.copyOf(listed.withdrawnLots()),
- amendedMw);
+                amendedMw);
     }
 
     void charge(String account, long cents) {

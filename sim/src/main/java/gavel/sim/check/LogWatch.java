@@ -196,9 +196,10 @@ final class LogWatch {
 
     private void apply(Order order, Outcome outcome) {
         switch (outcome) {
-            case Outcome.Applied _ when order.instruction() instanceof Instruction.Amend amend ->
-                books.amend(amend, order, height() + 1);
-            case Outcome.Applied _ when order.instruction() instanceof Instruction.Curtail curtail ->
+            case Outcome.Applied _
+            when order.instruction() instanceof Instruction.Amend amend -> books.amend(amend, order, height() + 1);
+            case Outcome.Applied _
+            when order.instruction() instanceof Instruction.Curtail curtail ->
                 books.refund(curtail, auctions.apply(curtail.auction()).megawattsCents());
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {

@@ -203,8 +203,15 @@ final class NaiveTally {
         List<NaiveMarket.Ask> asks = valid().stream()
                 .filter(ask -> ask.lot() == lot && reserve != Amounts.UNOPENABLE && ask.cents() >= reserve)
                 .toList();
-        Optional<LotResult.Cleared> cleared =
-                listing.lots().get(lot).delivery().map(_ -> market.clear(lot, admitted.amendedMw().getOrDefault(lot, listing.lots().get(lot).offeredMw()), reserve, asks));
+        Optional<LotResult.Cleared> cleared = listing.lots()
+                .get(lot)
+                .delivery()
+                .map(_ -> market.clear(
+                        lot,
+                        admitted.amendedMw()
+                                .getOrDefault(lot, listing.lots().get(lot).offeredMw()),
+                        reserve,
+                        asks));
         copies.stream().filter(copy -> market.filledMw(copy) > 0).forEach(copy -> statuses.put(copy, Status.WON));
         Optional<Copy> winner = asks.stream()
                 .map(NaiveMarket.Ask::copy)
