@@ -4,7 +4,7 @@
 # an amount, this starts the script again with all but the first two in GAVEL_WORD_2 and up, where Java finds them.
 hide_amounts() {
   local place=2 word
-  [[ $# -gt 2 && " $* " == *" bid "* && " $* " =~ \ (place|replace)\  ]] || return 0
+  [[ $# -gt 2 && " $* " == *" bid "* && " $* " =~ \ (place|replace|put)\  ]] || return 0
   for word in "${@:3}"; do
     export "GAVEL_WORD_$((place++))=$word"
   done
