@@ -8,6 +8,7 @@ import gavel.client.read.Balances;
 import gavel.client.read.EntrySearch;
 import gavel.client.read.ResultPractice;
 import gavel.client.read.Revealed;
+import gavel.client.read.Shared;
 import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
@@ -55,6 +56,7 @@ import java.util.stream.IntStream;
  * rest is the word of 2q - n validators that hear a quorum. A future fails with a {@link ClusterException}.
  */
 public final class Reader {
+    private static final Shared<Listing, Listing> LISTINGS = new Shared<>(listing -> listing);
 
     private static final int ROW_STREAMS = 16;
 
@@ -285,7 +287,7 @@ public final class Reader {
     private CompletableFuture<Listing> download(Digest auction) {
         return inquire(0, Call.get(Urls.listing(auction)), reply -> {
                     Listing listing = reply.as(Listing.class);
-                    return verified(listing, listing.id(cluster).equals(auction));
+                    return LISTINGS.of(verified(listing, listing.id(cluster).equals(auction)));
                 })
                 .proven();
     }

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's auctions and the account's admissions as last heard, so that bids can be listed in an outage. Thread-safe. */
 final class Catalogue {
@@ -32,13 +34,29 @@ final class Catalogue {
     private final Set<AuctionInfo> written = new HashSet<>();
     private Fact.Admitted admitted = new Fact.Admitted(Optional.empty(), List.of());
 
+    /** The thread that is in a look, and whether it has read the file in it. */
+    private volatile @Nullable Thread looker;
+
+    private boolean hasLooked;
+
     Catalogue(Path file) {
         this.journal = new Journal(file);
     }
 
+    /** Runs a look, which asks many times, and needs the file read only once. Only one thread may be in one. */
+    <T> T during(Supplier<T> look) {
+        looker = Thread.currentThread();
+        hasLooked = false;
+        try {
+            return look.get();
+        } finally {
+            looker = null;
+        }
+    }
+
     /** Those that have ended, and then the others, each oldest first. */
     synchronized List<AuctionInfo> all() {
-        journal.unread().forEach(this::apply);
+        catchUp();
         return positions.keySet().stream()
                 .map(this::auction)
                 .sorted(Comparator.comparing((AuctionInfo it) -> !it.hasEnded())
@@ -53,7 +71,7 @@ final class Catalogue {
 
     /** Whether a mark names a bid in the listing. That is taken to be so of one that has not been heard of. */
     synchronized boolean hasMarks(Digest id) {
-        journal.unread().forEach(this::apply);
+        catchUp();
         return !auctions.containsKey(id) || LotHistory.hasMarks(auction(id).rules());
     }
 
@@ -62,7 +80,7 @@ final class Catalogue {
     }
 
     synchronized Fact.Admitted admitted() {
-        journal.unread().forEach(this::apply);
+        catchUp();
         return new Fact.Admitted(
                 admitted.deposit(),
                 admitted.admissions().stream()
@@ -115,7 +133,7 @@ final class Catalogue {
     }
 
     synchronized void hear(List<AuctionInfo> listed) {
-        journal.unread().forEach(this::apply);
+        catchUp();
         for (int position = 0; position < listed.size(); position++) {
             AuctionInfo auction = listed.get(position);
             if (!written.contains(auction)) {
@@ -127,7 +145,7 @@ final class Catalogue {
 
     synchronized void hear(AccountInfo account) {
         Fact.Admitted news = new Fact.Admitted(account.balance().deposit(), account.admissions());
-        journal.unread().forEach(this::apply);
+        catchUp();
         if (!news.equals(admitted)) {
             keep(news);
         }
@@ -141,6 +159,16 @@ final class Catalogue {
         return hasPosition(id)
                 ? all.stream().filter(other -> other.name().equals(name)).toList()
                 : List.of();
+    }
+
+    private void catchUp() {
+        if (Thread.currentThread().equals(looker)) {
+            if (hasLooked) {
+                return;
+            }
+            hasLooked = true;
+        }
+        journal.unread().forEach(this::apply);
     }
 
     private void keep(Fact fact) {

@@ -37,7 +37,11 @@ final class Journal {
     private static final int CHECKSUM = Integer.BYTES;
 
     /** Every look asks for what is unread, and this tells without opening the file that there is nothing. */
-    private record State(long length, long modifiedMs) {}
+    private record State(long length, long modifiedMs) {
+        static State of(BasicFileAttributes attributes) {
+            return new State(attributes.size(), attributes.lastModifiedTime().toMillis());
+        }
+    }
 
     private final Path path;
     private final Queue<Fact> kept = new ConcurrentLinkedQueue<>();
@@ -101,8 +105,7 @@ final class Journal {
         unreadable = Optional.empty();
         try {
             BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            State now =
-                    new State(attributes.size(), attributes.lastModifiedTime().toMillis());
+            State now = State.of(attributes);
             if (now.equals(lastRead) || !attributes.isRegularFile()) {
                 return List.of();
             }
@@ -199,7 +202,9 @@ final class Journal {
                 }
                 throw e;
             }
-            if (before == end && Files.size(path) == before + frame.length) {
+            State after = State.of(Files.readAttributes(path, BasicFileAttributes.class));
+            if (before == end && after.length() == before + frame.length) {
+                lastRead = after;
                 end += frame.length;
                 checksum = Arrays.copyOfRange(frame, frame.length - CHECKSUM, frame.length);
             }

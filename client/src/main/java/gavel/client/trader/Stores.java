@@ -45,9 +45,14 @@ final class Stores {
     }
 
     /** Runs {@code work} alone, on all that any process has stored. Words may be touched only inside it. */
-    synchronized <T> T look(Supplier<T> work) {
-        looks++;
-        return work.get();
+    <T> T look(Supplier<T> work) {
+        if (Thread.holdsLock(this)) {
+            return work.get();
+        }
+        synchronized (this) {
+            looks++;
+            return catalogue.during(work);
+        }
     }
 
     /** Writes what has been learnt, and says what could not be. */

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.read.Shared;
 import gavel.protocol.Listing;
 import gavel.protocol.market.Collateral;
 import gavel.protocol.market.Delivery;
@@ -10,12 +11,18 @@ import java.util.Optional;
 
 /** A listing's lots, by name. */
 final class Terms {
+    private static final Shared<Listing, Terms> SHARED = new Shared<>(Terms::new);
+
     private final Listing listing;
     private final Map<String, Integer> positions = new HashMap<>();
 
-    Terms(Listing listing) {
+    private Terms(Listing listing) {
         this.listing = listing;
         listing.lots().forEach(lot -> positions.put(lot.name(), positions.size()));
+    }
+
+    static Terms of(Listing listing) {
+        return SHARED.of(listing);
     }
 
     Listing listing() {

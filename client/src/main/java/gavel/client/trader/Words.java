@@ -317,7 +317,7 @@ final class Words {
                 });
             case Fact.Excluded(Digest slot) -> learn(slot, word -> word.excluded = true);
             case Fact.Listed(Listing listing) -> {
-                terms = Optional.of(new Terms(listing));
+                terms = Optional.of(Terms.of(listing));
                 holdings.touchAll();
             }
             case Fact.Read read -> {

@@ -40,7 +40,7 @@ public record Effort(Map<String, Phases> traffic, Host host) {
      * The load host's own process.
      *
      * @param cpuPerRowUs while bidding lasted
-     * @param busiestCores in use in the busiest second of bidding, out of {@code cores}
+     * @param busiestCores in use in the busiest of the last ten seconds of bidding, out of {@code cores}
      * @param awardsCpuMs from the close until the last awards
      */
     public record Host(

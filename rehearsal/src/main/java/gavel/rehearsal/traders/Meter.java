@@ -17,6 +17,7 @@ final class Meter {
     private record Reading(long cpuNs, Map<TraderKind, Traffic> traffic) {}
 
     private static final long SAMPLE_MS = 1_000;
+    private static final long PEAK_MS = 10_000;
 
     /** A process counts nothing for us. */
     private static final List<TraderKind> COUNTED = List.of(TraderKind.PROGRAM, TraderKind.DESK, TraderKind.COMMAND);
@@ -39,7 +40,10 @@ final class Meter {
         for (long atMs = clock.nowMs(); atMs < 0; atMs = clock.nowMs()) {
             long cpuNs = system.getProcessCpuTime();
             clock.sleepUntilMs(Math.floorDiv(atMs + 3 * SAMPLE_MS / 2, SAMPLE_MS) * SAMPLE_MS);
-            busiestCores = Math.max(busiestCores, (system.getProcessCpuTime() - cpuNs) / 1e6 / (clock.nowMs() - atMs));
+            if (atMs >= -PEAK_MS) {
+                busiestCores =
+                        Math.max(busiestCores, (system.getProcessCpuTime() - cpuNs) / 1e6 / (clock.nowMs() - atMs));
+            }
         }
         read();
         openFilesAtClose = system.getOpenFileDescriptorCount();

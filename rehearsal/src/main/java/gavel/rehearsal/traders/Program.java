@@ -42,6 +42,7 @@ final class Program implements Account {
         Bids bids = trader.bids(auction);
         var _ = bids.listing();
         bids.getReady();
+        trader.warmUp();
         ready.complete(new Ready(auction, bids));
         page.ifPresent(desk -> {
             var _ = floor.threads.submit(() -> {
