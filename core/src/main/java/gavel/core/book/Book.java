@@ -96,7 +96,7 @@ public class Book implements DepositCounter {
         this.table = table;
         this.holdsDeposits = holdsDeposits;
         this.keys = new KeyTotals(overflow);
-        this.lines = new LineTops(table.salt(), overflow);
+        this.lines = new LineTops(keys, table.salt(), overflow);
         this.sets = new StagedSets(overflow);
         this.floors = new Floors(table, lines, walks, this::review, overflow);
     }
@@ -251,17 +251,30 @@ public class Book implements DepositCounter {
     @Override
     public void count(CheckedBatch filed, int from, int to) {
         int[] rows = table.rows(filed.batch().header());
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += keys.get(table.key(rows[i]), Sum.HELD_CENTS) + lines.heldCents(table.line(rows[i]));
-        }
-        prefetched = sum;
+        prefetch(rows, from, to);
         Entries entries = filed.batch().entries();
         for (int i = from; i < to; i++) {
             if (table.isWellSigned(rows[i])) {
                 enter(table.original(rows[i]), entries, i, true);
             }
         }
+    }
+
+    /** Short loops keep the most reads in flight. */
+    private void prefetch(int[] rows, int from, int to) {
+        int[] itsKeys = new int[to - from];
+        int[] tops = new int[to - from];
+        for (int i = 0; i < tops.length; i++) {
+            itsKeys[i] = table.key(rows[from + i]);
+            tops[i] = table.line(rows[from + i]);
+        }
+        long sum = 0;
+        for (int i = 0; i < tops.length; i++) {
+            sum += keys.get(itsKeys[i], Sum.HELD_CENTS);
+            tops[i] = lines.get(tops[i], Part.TOP);
+        }
+        prefetched = sum;
+        table.prefetchWhole(tops);
     }
 
     @Override
@@ -282,7 +295,7 @@ public class Book implements DepositCounter {
         }
     }
 
-    /** @param row the first of its slot */
+    /** Takes an entry by the first row of its slot. */
     protected void enter(int row, Entries entries, int index, boolean isCertain) {
         int key = table.key(row);
         boolean isNew = !seen.get(row);

@@ -32,6 +32,7 @@ final class Floors {
     /** By key and lot, the row of the latest sweep. */
     private final SlotTable ofLots;
 
+    private final BitSet sweepers = new BitSet();
     private final BitSet sweepersOfLots = new BitSet();
 
     /** The keys whose shared walk has yet to begin. */
@@ -55,6 +56,7 @@ final class Floors {
         if (known != NONE && !isLater(sweep, table.revision(known), table.tag(known))) {
             return false;
         }
+        sweepers.set(key);
         if (lot == NO_LOT) {
             books.setNumber(key, 0, sweep);
         } else {
@@ -77,6 +79,7 @@ final class Floors {
     /** The same for an entry that may have no row. A plain bid has no date, and is spared. */
     boolean end(int key, int lot, long revision, long tag) {
         return key != NONE
+                && sweepers.get(key)
                 && revision > 0
                 && (isLater(latest(key, NO_LOT), revision, tag) || isLater(latest(key, lot), revision, tag));
     }

@@ -11,6 +11,9 @@ final class KeyTotals {
         CHANGES(1, Integer.SIZE, Integer.SIZE),
         DOUBTS(2, 0, Integer.SIZE),
 
+        /** Plus one. It is here to share their cache line. */
+        LAST_LINE(2, Integer.SIZE, Integer.SIZE),
+
         /** A sweep with a higher revision than this ends all the key's bids. */
         LATEST(3, 0, Long.SIZE);
 

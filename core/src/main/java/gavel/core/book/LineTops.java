@@ -42,12 +42,12 @@ final class LineTops {
     /** Plus one. */
     private final int[] lastOfBucket = new int[BUCKETS];
 
-    private final PagedRows lastOfKey;
+    private final KeyTotals keys;
 
-    LineTops(long salt, PagedRows.Overflow overflow) {
+    LineTops(KeyTotals keys, long salt, PagedRows.Overflow overflow) {
         this.rows = new PagedRows(HELD_CENTS + 1, overflow);
         this.salt = salt;
-        this.lastOfKey = new PagedRows(1, overflow);
+        this.keys = keys;
     }
 
     /** Says whether it is new. */
@@ -57,9 +57,9 @@ final class LineTops {
         }
         known.set(line);
         int bucket = bucket(key, lot);
-        rows.setNumber(line, PREVIOUS_OF_KEY, lastOfKey.number(key, 0));
+        rows.setNumber(line, PREVIOUS_OF_KEY, lastOfKey(key));
         rows.setNumber(line, PREVIOUS_OF_BUCKET, lastOfBucket[bucket] - 1);
-        lastOfKey.setNumber(key, 0, line);
+        keys.add(key, KeyTotals.Sum.LAST_LINE, (long) line - lastOfKey(key));
         lastOfBucket[bucket] = line + 1;
         return true;
     }
@@ -69,7 +69,7 @@ final class LineTops {
     }
 
     IntStream ofKey(int key) {
-        return chain(lastOfKey.number(key, 0), PREVIOUS_OF_KEY);
+        return chain(lastOfKey(key), PREVIOUS_OF_KEY);
     }
 
     /** The key's lines on the lot, among others. */
@@ -102,6 +102,10 @@ final class LineTops {
         if (waits != aBidWaits.get(line)) {
             aBidWaits.flip(line);
         }
+    }
+
+    private int lastOfKey(int key) {
+        return (int) keys.get(key, KeyTotals.Sum.LAST_LINE) - 1;
     }
 
     private IntStream chain(int last, int previous) {

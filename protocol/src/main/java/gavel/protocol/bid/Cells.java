@@ -3,6 +3,7 @@ package gavel.protocol.bid;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a number by the hash of whatever it stands for, which the caller keeps. It is an extendible hash table: a full page is
@@ -16,16 +17,22 @@ public final class Cells {
 
     private static final int PAGE_BITS = 11;
     private static final int PAGE_CELLS = 1 << PAGE_BITS;
-    private static final int CELLS_IN_A_CACHE_LINE = 8;
 
-    /** A search reads neighbouring cells and nothing else, so a full page costs little time. */
-    private static final int MOST_USED = PAGE_CELLS / 8 * 7;
+    /** Few searches go further. */
+    private static final int USUAL_REACH = 3;
+
+    private static final int MOST_USED = PAGE_CELLS / 4 * 3;
 
     private static final long[] FREE_PAGE = new long[PAGE_CELLS];
 
     /** Open addressing. A cell is a hash over its number plus one, or 0 if it is free. */
     private static final class Page {
         final LongBuffer cells;
+
+        /** Unless it is in the overflow. An array is several times as quick as a buffer. */
+        private final long @Nullable [] slab;
+
+        private final int start;
         int used;
 
         /** How many bits above the lowest {@link #PAGE_BITS} its hashes have in common. */
@@ -33,11 +40,14 @@ public final class Cells {
 
         Page(LongBuffer cells, int depth) {
             this.cells = cells;
+            this.slab = cells.hasArray() ? cells.array() : null;
+            this.start = cells.hasArray() ? cells.arrayOffset() : 0;
             this.depth = depth;
         }
 
         long get(int place) {
-            return cells.get(place & (PAGE_CELLS - 1));
+            int at = place & (PAGE_CELLS - 1);
+            return slab == null ? cells.get(at) : slab[start + at];
         }
 
         /** Overwrites the first cell on the new one's way that has this content. */
@@ -109,7 +119,7 @@ public final class Cells {
             long sum = 0;
             for (int hash : hashes) {
                 Page page = pageOf(hash);
-                sum += page.get(hash) + page.get(hash + CELLS_IN_A_CACHE_LINE);
+                sum += page.get(hash) + page.get(hash + USUAL_REACH);
             }
             prefetched = sum;
         }

@@ -1,11 +1,19 @@
 package gavel.protocol.bid;
 
+import java.util.Arrays;
 import java.util.Optional;
 
 /** How the fields of the entry that starts at {@code at} are read. Only {@link Entries} and the layouts need this. */
 public interface Layout {
     /** Where the fields of a fixed size are. The header ends at u, the slot covers all before the proof. */
     record Offsets(int key, int line, int mark, int u, int body, int proof, int signature, int size) {}
+
+    /** As many as any entry has bytes. */
+    final class Zeros {
+        private static final byte[] BYTES = new byte[Entries.SIZE];
+
+        private Zeros() {}
+    }
 
     Offsets offsets();
 
@@ -25,11 +33,6 @@ public interface Layout {
     long depositCents(byte[] bytes, int at);
 
     static boolean isZero(byte[] bytes, int from, int to) {
-        for (int at = from; at < to; at++) {
-            if (bytes[at] != 0) {
-                return false;
-            }
-        }
-        return true;
+        return Arrays.equals(bytes, from, to, Zeros.BYTES, 0, to - from);
     }
 }

@@ -87,7 +87,7 @@ public final class PagedRows {
 
     /** Takes a column as two numbers, so column c has the halves 2c and 2c + 1. One that was never set is -1, in any row. */
     public int number(int row, int half) {
-        return (int) (getOrZero(row, half >> 1) >>> (half & 1) * Integer.SIZE) - 1;
+        return (int) (getOrZero(row, half >> 1) >>> ((half & 1) * Integer.SIZE)) - 1;
     }
 
     /** It grows as far as it has to. */

@@ -13,6 +13,9 @@ public final class Slabs {
 
     private static final int HEADER_BYTES = 64;
 
+    /** An array that fills a region begins with it, and has 16 bytes before its first word. */
+    private static final int TO_A_CACHE_LINE = 6;
+
     private final PagedRows.Overflow counter;
     private LongBuffer unused = LongBuffer.allocate(0);
     private long takenBytes;
@@ -30,7 +33,7 @@ public final class Slabs {
     LongBuffer take(int words) {
         if (unused.remaining() < words) {
             int bytes = nextBytes(takenBytes, words * Long.BYTES);
-            unused = LongBuffer.allocate(bytes / Long.BYTES);
+            unused = LongBuffer.allocate(bytes / Long.BYTES + TO_A_CACHE_LINE).position(TO_A_CACHE_LINE);
             takenBytes += bytes;
             counter.count(heapBytes(unused.array()));
         }

@@ -15,7 +15,6 @@ public final class SlotTable {
     private static final int SLOT_WORDS = 4;
 
     private final long salt;
-    private final int lastColumn;
     private final PagedRows rows;
 
     private final Cells cells;
@@ -32,7 +31,6 @@ public final class SlotTable {
     public SlotTable(int columns, long salt, Overflow overflow) {
 
         this.salt = salt;
-        this.lastColumn = columns - 1;
         this.rows = new PagedRows(SLOT_WORDS + columns, overflow);
         this.cells = new Cells(overflow);
     }
@@ -59,7 +57,7 @@ public final class SlotTable {
         }
         int[] numbers = likely(hashes);
         for (int i = 0; i < slots.length; i++) {
-            if (numbers[i] == ABSENT || !slot(numbers[i]).equals(slots[i])) {
+            if (numbers[i] == ABSENT || !has(numbers[i], slots[i])) {
                 numbers[i] = add(slots[i], hashes[i]);
             }
         }
@@ -81,11 +79,11 @@ public final class SlotTable {
         var _ = likely(hashes(from, to, slots, salt));
     }
 
-    /** The rows with these numbers, of which some may be {@link #ABSENT}, as far as this column. */
-    public void prefetch(int[] numbers, int from, int to, int column) {
+    /** The rows with these numbers, of which some may be {@link #ABSENT}. One of four or eight words lies in one cache line. */
+    public void prefetch(int[] numbers, int from, int to) {
         long sum = 0;
         for (int at = from; at < to; at++) {
-            sum += numbers[at] == ABSENT ? 0 : rows.get(numbers[at], 0) + get(numbers[at], column);
+            sum += numbers[at] == ABSENT ? 0 : rows.get(numbers[at], 0);
         }
         prefetched = sum;
     }
@@ -123,12 +121,17 @@ public final class SlotTable {
         for (int i = 0; i < hashes.length; i++) {
             numbers[i] = cells.find(hashes[i], _ -> true);
         }
-        prefetch(numbers, 0, numbers.length, lastColumn);
+        prefetch(numbers, 0, numbers.length);
         return numbers;
     }
 
     private int find(Digest slot, int hash) {
-        return cells.find(hash, number -> slot(number).equals(slot));
+        return cells.find(hash, number -> has(number, slot));
+    }
+
+    private boolean has(int number, Digest slot) {
+        Digest its = slot(number);
+        return ((its.w0() ^ slot.w0()) | (its.w1() ^ slot.w1()) | (its.w2() ^ slot.w2()) | (its.w3() ^ slot.w3())) == 0;
     }
 
     /** A key in the place of a slot. */

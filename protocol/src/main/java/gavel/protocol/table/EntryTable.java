@@ -31,14 +31,16 @@ public final class EntryTable {
     /** In place of a commit's lot. */
     public static final int NO_LOT = Character.MAX_VALUE + 1;
 
-    // A row's columns, after its slot. What a page needs comes first.
+    // With its slot, these columns of a row are all that a page needs, and fill one cache line.
     private static final int DEPOSIT = 0;
     private static final int KEY_LOT_AND_FLAGS = 1;
     private static final int BATCH_AND_INDEX = 2;
-    private static final int REVISION = 3;
-    private static final int LINE_AND_SET = 4;
-    private static final int PREVIOUS_AND_TWIN = 5;
-    private static final int PLACE_IN_SET = 6;
+    private static final int SET_AND_PLACE = 3;
+
+    // Its details.
+    private static final int REVISION = 0;
+    private static final int LINE_AND_TWIN = 1;
+    private static final int PREVIOUS_OF_KEY = 2;
 
     private static final int FLAG_BITS = 12;
     private static final int DESCRIBED = 1;
@@ -50,13 +52,19 @@ public final class EntryTable {
     private static final int WELL_SIGNED = 1 << 6;
     private static final int COPY = 1 << 7;
 
-    /** A key's only column: its last filed row, plus one. */
+    // A key's columns. Two more make its row a cache line.
     private static final int LAST_ROW = 0;
+    private static final int TOTAL_DEPOSITS = 1;
+    private static final int KEY_COLUMNS = 4;
+
+    /** Above any account's funds, and far from overflow. */
+    private static final long MOST_CENTS = Long.MAX_VALUE / 4;
 
     private static final int[] NO_ROWS = {};
 
     private final long salt;
     private final SlotTable rows;
+    private final PagedRows details;
     private final SlotTable keys;
     private final SlotTable lines;
     private final SlotTable sets;
@@ -64,12 +72,16 @@ public final class EntryTable {
     private final PagedRows.Overflow overflow;
     private boolean isWhole;
 
+    @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
+    private long prefetched;
+
     /** @param salt secret from bidders. It changes no outcome */
     public EntryTable(long salt, PagedRows.Overflow overflow) {
         this.salt = salt;
         this.overflow = overflow;
-        this.rows = new SlotTable(PLACE_IN_SET + 1, salt, overflow);
-        this.keys = new SlotTable(LAST_ROW + 1, salt, overflow);
+        this.rows = new SlotTable(SET_AND_PLACE + 1, salt, overflow);
+        this.details = new PagedRows(PREVIOUS_OF_KEY + 1, overflow);
+        this.keys = new SlotTable(KEY_COLUMNS, salt, overflow);
         this.lines = new SlotTable(0, salt, overflow);
         this.sets = new SlotTable(0, salt, overflow);
     }
@@ -149,7 +161,7 @@ public final class EntryTable {
     /** The first row at which the slot was filed with a good signature, or {@link #NONE}. */
     public int findWellSigned(Digest slot) {
         int row = rows.find(slot);
-        return row == NONE ? NONE : low(rows.get(row, PREVIOUS_AND_TWIN));
+        return row == NONE ? NONE : twin(row);
     }
 
     public int findKey(VerifyingKey key) {
@@ -175,7 +187,12 @@ public final class EntryTable {
     /** The key's filed rows, the latest first. To begin is a search. */
     public IntStream rowsOfKey(int key) {
         return IntStream.iterate(
-                (int) keys.get(key, LAST_ROW) - 1, row -> row != NONE, row -> high(rows.get(row, PREVIOUS_AND_TWIN)));
+                (int) keys.get(key, LAST_ROW) - 1, row -> row != NONE, row -> (int) details.get(row, PREVIOUS_OF_KEY));
+    }
+
+    /** Of all the key's filed slots, whether or not they count. This too is a search. */
+    public long totalDepositsCents(int key) {
+        return keys.get(key, TOTAL_DEPOSITS);
     }
 
     /** The rows of a filed batch's entries, by index. Never change them. */
@@ -185,7 +202,17 @@ public final class EntryTable {
 
     /** Brings what a page needs of these rows into the cache. See {@link Cells#prefetch}. */
     public void prefetch(int[] some, int from, int to) {
-        rows.prefetch(some, from, to, BATCH_AND_INDEX);
+        rows.prefetch(some, from, to);
+    }
+
+    /** The same for all that the rules read of them. Some may be {@link #NONE}. */
+    public void prefetchWhole(int[] some) {
+        rows.prefetch(some, 0, some.length);
+        long sum = 0;
+        for (int row : some) {
+            sum += row == NONE ? 0 : revision(row);
+        }
+        prefetched = sum;
     }
 
     public Digest slot(int row) {
@@ -203,17 +230,17 @@ public final class EntryTable {
 
     /** Its number. A commit's means nothing. */
     public int line(int row) {
-        return high(rows.get(row, LINE_AND_SET));
+        return high(details.get(row, LINE_AND_TWIN));
     }
 
     /** The number of a member's or a commit's set, and otherwise {@link #NONE}. */
     public int set(int row) {
-        return low(rows.get(row, LINE_AND_SET));
+        return high(rows.get(row, SET_AND_PLACE));
     }
 
     /** A member's index, a commit's count of members, and otherwise 0. */
     public int placeInSet(int row) {
-        return (int) rows.get(row, PLACE_IN_SET);
+        return (int) rows.get(row, SET_AND_PLACE);
     }
 
     public long depositCents(int row) {
@@ -221,7 +248,7 @@ public final class EntryTable {
     }
 
     public long revision(int row) {
-        return rows.get(row, REVISION);
+        return details.get(row, REVISION);
     }
 
     public long tag(int row) {
@@ -260,7 +287,7 @@ public final class EntryTable {
 
     /** The first row of a filed row's slot. */
     public int original(int row) {
-        return has(row, COPY) ? low(rows.get(row, PREVIOUS_AND_TWIN)) : row;
+        return has(row, COPY) ? twin(row) : row;
     }
 
     /** The serial number of a filed row's batch. Those with entries are numbered from 0 as they are filed. */
@@ -333,9 +360,10 @@ public final class EntryTable {
         int set = tag == Entries.NO_TAG ? NONE : sets.add(new Digest(key, revision, tag, 0));
         rows.set(row, DEPOSIT, entries.depositCents(index));
         rows.set(row, KEY_LOT_AND_FLAGS, (long) key << Integer.SIZE | (long) lot << FLAG_BITS | flags);
-        rows.set(row, REVISION, revision);
-        rows.set(row, LINE_AND_SET, pair(line, set));
-        rows.set(row, PLACE_IN_SET, set == NONE ? 0 : entries.memberIndex(index));
+        rows.set(row, SET_AND_PLACE, set == NONE ? 0 : (set + 1L) << Integer.SIZE | entries.memberIndex(index));
+        details.growTo(row);
+        details.set(row, REVISION, revision);
+        details.set(row, LINE_AND_TWIN, pair(line, NONE));
     }
 
     /** A copy's twin is its slot's first row, and that one's is the first with a good signature. */
@@ -345,12 +373,20 @@ public final class EntryTable {
         batch.rows()[index] = row;
         rows.set(row, KEY_LOT_AND_FLAGS, rows.get(row, KEY_LOT_AND_FLAGS) | flags);
         rows.set(row, BATCH_AND_INDEX, pair(batch.serial(), index));
-        rows.set(row, PREVIOUS_AND_TWIN, pair((int) keys.get(key, LAST_ROW) - 1, row == first ? NONE : first));
+        details.set(row, PREVIOUS_OF_KEY, keys.get(key, LAST_ROW) - 1);
         keys.set(key, LAST_ROW, row + 1L);
-        long ofFirst = rows.get(first, PREVIOUS_AND_TWIN);
-        if (isWellSigned && low(ofFirst) == NONE) {
-            rows.set(first, PREVIOUS_AND_TWIN, pair(high(ofFirst), row));
+        if (row == first) {
+            keys.set(key, TOTAL_DEPOSITS, Math.min(MOST_CENTS, totalDepositsCents(key) + depositCents(row)));
+        } else {
+            details.set(row, LINE_AND_TWIN, pair(line(row), first));
         }
+        if (isWellSigned && twin(first) == NONE) {
+            details.set(first, LINE_AND_TWIN, pair(line(first), row));
+        }
+    }
+
+    private int twin(int row) {
+        return low(details.get(row, LINE_AND_TWIN));
     }
 
     private void requireOpen() {

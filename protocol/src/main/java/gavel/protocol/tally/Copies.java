@@ -149,11 +149,16 @@ final class Copies {
         int[] order = new int[filed.length];
         long[] stampsNs = new long[filed.length];
         // Each comparison would otherwise wait for the memory in turn. So would one longer loop.
-        table.prefetch(filed, 0, filed.length);
-        Arrays.setAll(order, at -> table.batch(row(filed[at])));
-        for (int at = 0; at < filed.length; at++) {
-            stampsNs[at] = batches[order[at] * WORDS + STAMP];
-            order[at] = at;
+        for (int done = 0; done < filed.length; done += Page.ROWS) {
+            int end = Math.min(filed.length, done + Page.ROWS);
+            table.prefetch(filed, done, end);
+            for (int at = done; at < end; at++) {
+                order[at] = table.batch(row(filed[at]));
+            }
+            for (int at = done; at < end; at++) {
+                stampsNs[at] = batches[order[at] * WORDS + STAMP];
+                order[at] = at;
+            }
         }
         IntSort.sort(
                 order,
@@ -165,6 +170,19 @@ final class Copies {
         for (int at = 0; at < order.length; at++) {
             some[from + at] = filed[order[at]];
         }
+    }
+
+    /** Reads the batches of these slots, whose rows are in the cache, and returns what means nothing. */
+    long prefetch(int[] some) {
+        int[] starts = new int[some.length];
+        for (int at = 0; at < some.length; at++) {
+            starts[at] = table.batch(row(some[at])) * WORDS;
+        }
+        long sum = 0;
+        for (int start : starts) {
+            sum += batches[start] + batches[start + WORDS - 1];
+        }
+        return sum;
     }
 
     Copy get(int slot) {

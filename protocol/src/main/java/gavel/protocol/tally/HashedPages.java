@@ -65,11 +65,6 @@ public final class HashedPages {
         return depositsCents[row - fromRow];
     }
 
-    /** Brings these rows into the cache. A lot's lie all over the table. */
-    void prefetch(int from, int to) {
-        paging.standings().register().table().prefetch(slots, from - fromRow, to - fromRow);
-    }
-
     /** The leaf whose page has the row of this slot, which is in one of these lots. */
     int leafOf(int slot) {
         int lot = paging.standings().register().lot(slot);

@@ -6,6 +6,7 @@ import gavel.protocol.bid.Precedence;
 import gavel.protocol.table.EntryTable;
 import gavel.protocol.table.IntSort;
 import gavel.protocol.table.Sweeps;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -26,6 +27,10 @@ public final class Lines implements LineRules.Table {
     private final PagedRows belows;
 
     private final BitSet slots = new BitSet();
+
+    /** Those that may have one below. Most have none, and this stays in the cache. */
+    private final BitSet chained = new BitSet();
+
     private final BitSet overridden = new BitSet();
 
     /** The slots from which the way down their line is out of order. */
@@ -52,6 +57,23 @@ public final class Lines implements LineRules.Table {
                 disordered.set(slot);
             }
         }
+    }
+
+    /** Brings into the cache what adding these slots will read. */
+    void prefetch(int[] coming) {
+        int[] others = new int[coming.length];
+        Arrays.setAll(others, at -> table.line(coming[at]));
+        Arrays.setAll(others, at -> lasts.number(others[at] / 2, others[at] % 2));
+        table.prefetchWhole(others);
+    }
+
+    /** The same for asking what is below these. */
+    void prefetchBelow(int[] some, int from, int to) {
+        int[] others = new int[to - from];
+        for (int at = from; at < to; at++) {
+            others[at - from] = next(some[at]);
+        }
+        table.prefetch(others, 0, others.length);
     }
 
     boolean has(int slot) {
@@ -129,7 +151,7 @@ public final class Lines implements LineRules.Table {
 
     @Override
     public int below(int slot) {
-        int next = belows.number(slot / 2, slot % 2);
+        int next = next(slot);
         return next == LineRules.NONE || sweeps.parts(slot, next) ? LineRules.NONE : next;
     }
 
@@ -143,11 +165,16 @@ public final class Lines implements LineRules.Table {
         return rank.isBefore(slot, other);
     }
 
+    private int next(int slot) {
+        return chained.get(slot) ? belows.number(slot / 2, slot % 2) : LineRules.NONE;
+    }
+
     private int lastOnLineOf(int slot) {
         return lasts.number(table.line(slot) / 2, table.line(slot) % 2);
     }
 
     private void chain(int slot, int next) {
+        chained.set(slot);
         belows.setNumber(slot / 2, slot % 2, next);
         if (next != LineRules.NONE) {
             overridden.set(next);

@@ -29,6 +29,9 @@ final class PageEncoder {
     private final byte[] bytes = new byte[MAX_PAGE_BYTES];
     private final int[] rowStarts = new int[Page.ROWS + 1];
 
+    @SuppressWarnings("UnusedVariable") // The compiler would drop reads whose values go nowhere.
+    private long prefetched;
+
     PageEncoder(Paging paging) {
         this.paging = paging;
         this.standings = paging.standings();
@@ -40,7 +43,8 @@ final class PageEncoder {
         int lot = paging.lotOf(leaf);
         int first = paging.firstRow(leaf);
         int count = paging.firstRow(leaf + 1) - first;
-        run.prefetch(first, first + count);
+        int[] slots = run.slots(first, first + count);
+        prefetch(slots);
         int at = putInt(0, standings.shard());
         at = putInt(at, lot);
         at = putInt(at, leaf - paging.firstLeaf(lot));
@@ -48,7 +52,7 @@ final class PageEncoder {
         at = putInt(at, count);
         for (int i = 0; i < count; i++) {
             rowStarts[i] = at;
-            at = putRow(at, run.slot(first + i));
+            at = putRow(at, slots[i]);
         }
         rowStarts[count] = at;
         return ByteBuffer.wrap(bytes, 0, at);
@@ -61,6 +65,18 @@ final class PageEncoder {
 
     Digest digest(HashedPages run, int leaf) {
         return Page.digest(bytes, encode(run, leaf).limit());
+    }
+
+    /** A lot's rows lie all over the table. In these short loops their waits for memory overlap. */
+    private void prefetch(int[] slots) {
+        register.table().prefetch(slots, 0, slots.length);
+        register.lines().prefetchBelow(slots, 0, slots.length);
+        long sum = register.copies().prefetch(slots);
+        for (int slot : slots) {
+            sum += paging.names().length(register.key(slot))
+                    + standings.standing(slot).ordinal();
+        }
+        prefetched = sum;
     }
 
     private int putRow(int from, int slot) {

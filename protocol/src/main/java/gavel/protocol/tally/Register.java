@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * on funds or on the order of filing, so it is done during bidding, behind whoever fills the table. For one thread at a time.
  */
 public final class Register {
-    /** Above any account's funds, and far from overflow. */
-    private static final long MOST_CENTS = Long.MAX_VALUE / 4;
-
     private final EntryTable table;
     private final PagedRows.Overflow overflow;
     private final Copies copies;
@@ -39,7 +36,6 @@ public final class Register {
     private final Lines lines;
     private final BitSet withdrawals = new BitSet();
     private final BitSet sweeps = new BitSet();
-    private final PagedRows totalsByKey;
     private final int[] rows;
     private final int[][] slotsByLot;
 
@@ -62,7 +58,6 @@ public final class Register {
         this.overflow = overflow;
         this.rows = new int[lots];
         this.slotsByLot = new int[lots][0];
-        this.totalsByKey = new PagedRows(1, overflow);
         this.copies = new Copies(table);
         this.sets = new Sets(table, copies, overflow);
         this.lines = new Lines(table, this::ranksBefore, overflow);
@@ -167,7 +162,7 @@ public final class Register {
 
     /** The deposits of all the key's slots, whether or not they count. */
     public long totalDepositsCents(int key) {
-        return totalsByKey.getOrZero(key, 0);
+        return table.totalDepositsCents(key);
     }
 
     /** Every key's number is below this. */
@@ -253,6 +248,7 @@ public final class Register {
         if (forms != null) {
             bodiesBySerial.put(table.batch(itsRows[0]), body);
         }
+        lines.prefetch(itsRows);
         for (int index = 0; index < itsRows.length; index++) {
             int slot = table.original(itsRows[index]);
             if (forms != null && OldLayout.isIrregular(body.entries(), index)) {
@@ -274,9 +270,6 @@ public final class Register {
             slotsByLot[lot] = Arrays.copyOf(slotsByLot[lot], rows[lot] + rows[lot] / 2 + 1);
         }
         slotsByLot[lot][rows[lot]++] = slot;
-        int key = table.key(slot);
-        totalsByKey.growTo(key);
-        totalsByKey.set(key, 0, Math.min(MOST_CENTS, totalsByKey.get(key, 0) + table.depositCents(slot)));
         if (table.isWithdrawal(slot)) {
             withdrawals.set(slot);
         }

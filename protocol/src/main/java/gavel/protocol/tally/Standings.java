@@ -10,7 +10,7 @@ import gavel.protocol.legacy.ChainStandings;
 import gavel.protocol.market.Collateral;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -34,7 +34,10 @@ public abstract class Standings {
     private final int shard;
     private final int[] accountsByKey;
 
-    /** For each slot, a {@link Standing}'s ordinal. */
+    /** The slots that have been given a standing. Most have not, and this stays in the cache. */
+    private final BitSet judged = new BitSet();
+
+    /** For each of those, a {@link Standing}'s ordinal. */
     private final byte[] standings;
 
     /** Every slot that is well signed starts as {@link Standing#FUNDED}. */
@@ -50,7 +53,6 @@ public abstract class Standings {
                 .map(key -> ownerOf(cut.table().keyWithNumber(key)))
                 .toArray();
         this.standings = new byte[cut.numbers()];
-        Arrays.fill(standings, (byte) Standing.FUNDED.ordinal());
         cut.copies().settle(this::hasAccount);
         cut.copies().unverified().forEach(slot -> set(slot, Standing.BAD_SIGNATURE));
         for (int key = 0; key < accountsByKey.length; key++) {
@@ -79,10 +81,11 @@ public abstract class Standings {
     protected abstract int tieSlot(int bid, IntToLongFunction amountCents);
 
     protected final Standing standing(int slot) {
-        return STANDINGS[standings[slot]];
+        return judged.get(slot) ? STANDINGS[standings[slot]] : Standing.FUNDED;
     }
 
     protected final void set(int slot, Standing standing) {
+        judged.set(slot);
         standings[slot] = (byte) standing.ordinal();
     }
 
