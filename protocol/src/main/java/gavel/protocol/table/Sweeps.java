@@ -18,12 +18,8 @@ public final class Sweeps {
     /** By set. */
     private final BitSet books = new BitSet();
 
-    /** By key, lot and date. There may be millions, so the other arrays spare a search their rows. */
+    /** By key, lot and date. There may be millions, so each is only its row. */
     private final int[] rows;
-
-    private final long[] reaches;
-    private final long[] revisions;
-    private final long[] tags;
 
     /** It keeps the array. */
     public Sweeps(EntryTable table, int[] rows) {
@@ -34,9 +30,6 @@ public final class Sweeps {
                 2 + Precedence.DIGITS,
                 this::digit,
                 (one, other) -> reach(one) != reach(other) ? reach(one) < reach(other) : table.overrides(other, one));
-        this.reaches = Arrays.stream(rows).mapToLong(this::reach).toArray();
-        this.revisions = Arrays.stream(rows).mapToLong(table::revision).toArray();
-        this.tags = Arrays.stream(rows).mapToLong(table::tag).toArray();
         Arrays.stream(rows).map(table::key).forEach(keys::set);
         Arrays.stream(rows).filter(table::isCommit).map(table::set).forEach(books::set);
     }
@@ -61,8 +54,7 @@ public final class Sweeps {
 
     /** The row of the key's latest sweep below this date that names just this lot, or {@link EntryTable#NO_LOT}. It may be {@link EntryTable#NONE}. */
     public int lastBefore(int key, int lot, Precedence date) {
-        int at = lastBefore(reach(key, lot), date.revision(), date.tag());
-        return at == NONE ? NONE : rows[at];
+        return lastBefore(reach(key, lot), date.revision(), date.tag());
     }
 
     private boolean anyBetween(int row, long revision, long tag) {
@@ -70,23 +62,25 @@ public final class Sweeps {
                 || isAbove(lastBefore(reach(row), revision, tag), row);
     }
 
-    private boolean isAbove(int at, int row) {
-        return at != NONE && Precedence.isLater(revisions[at], tags[at], table.revision(row), table.tag(row));
+    private boolean isAbove(int sweep, int row) {
+        return sweep != NONE
+                && Precedence.isLater(table.revision(sweep), table.tag(sweep), table.revision(row), table.tag(row));
     }
 
     private int lastBefore(long reach, long revision, long tag) {
         int low = 0;
         for (int high = rows.length; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (reaches[middle] != reach
-                    ? reaches[middle] < reach
-                    : Precedence.isLater(revision, tag, revisions[middle], tags[middle])) {
+            int sweep = rows[middle];
+            if (reach(sweep) != reach
+                    ? reach(sweep) < reach
+                    : Precedence.isLater(revision, tag, table.revision(sweep), table.tag(sweep))) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return low > 0 && reaches[low - 1] == reach ? low - 1 : NONE;
+        return low > 0 && reach(rows[low - 1]) == reach ? rows[low - 1] : NONE;
     }
 
     private int digit(int row, int place) {
