@@ -26,10 +26,10 @@ class LayersTest {
             "wire", ".",
             "crypto", "field < group < sign < tdh2 < dkg",
             "protocol",
-                    ". market < quorum < api.Reason < bid lane < table < close < opening < tally ledger log < api < file",
+                    ". market < quorum < api.Reason < bid lane < table < close < opening < tally ledger log < api < roll file",
             "core",
                     "message < host < fetch < lane < repair < receipt < book < room < intake < bidding < close < tally < opening"
-                            + " < log < recovery < refill < .",
+                            + " < log < roll recovery < refill < .",
             "sheet", ".",
             "client", "Fate < policy < net < . < ask < clock < bidding < read < exchange < . < audit < trader",
             "node", "Release < store < net < peer < host < port < . < keys < watch < web < api < warm < .",

@@ -1,5 +1,8 @@
 package gavel.core;
 
+import gavel.core.lane.Replica;
+import gavel.core.message.RollMessage;
+import gavel.core.roll.Rolls;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -73,6 +76,7 @@ public final class Validator {
     private final AuctionRun.Shared shared;
     private final Refusals refusals;
     private final Intake intake;
+    private final Rolls rolls;
     private final Map<Digest, AuctionRun> runs = new LinkedHashMap<>();
 
     /** Recovery's next step, while it waits for the log to catch up. */
@@ -97,6 +101,7 @@ public final class Validator {
         this.shared = new AuctionRun.Shared(self, share, results, log::submit, this::committedCents, heap);
         this.refusals = new Refusals(self, log, runs);
         this.intake = new Intake(self, log, results, runs, refusals);
+        this.rolls = new Rolls(self, log, this::replicasWithLines);
     }
 
     /** Marks a new data folder, so that a first start differs from a lost disk. */
@@ -125,6 +130,10 @@ public final class Validator {
 
     public OtherShards otherShards() {
         return otherShards;
+    }
+
+    public Rolls rolls() {
+        return rolls;
     }
 
     public Shares shares() {
@@ -209,6 +218,7 @@ public final class Validator {
             case Message.Echo it when neighbour -> self.congestion().onEcho(sender, it);
             case RecoveryMessage it when neighbour -> recovery.onMessage(sender, it);
             case LaneMessage.Fetch it when neighbour -> batchServer.onFetch(sender, it);
+            case RollMessage it when neighbour && self.active() -> rolls.onMessage(sender, it);
             case RefillMessage it when neighbour -> refill.onMessage(sender, it);
             case HoldingsMessage it when neighbour -> onHoldings(sender, it);
             case LaneMessage.Batches it when neighbour && isCopying(it.auction()) -> cancelled.onBatches(sender, it);
@@ -219,7 +229,8 @@ public final class Validator {
             case Message.Heartbeat _,
                     Message.Echo _,
                     RecoveryMessage _,
-                    RefillMessage _,
+                    RollMessage _,
+RefillMessage _,
                     HoldingsMessage _,
                     BiddingMessage _ -> {}
         }
@@ -301,6 +312,13 @@ public final class Validator {
 
     private Optional<AuctionRun> run(Digest auction) {
         return Optional.ofNullable(runs.get(auction));
+    }
+
+    private List<Replica> replicasWithLines() {
+        return log.ledger().unsettled().stream()
+                .filter(Auction::hasLines)
+                .map(auction -> run(auction.id()).orElseThrow().lanes().replica())
+                .toList();
     }
 
     private void onHoldings(int sender, HoldingsMessage message) {

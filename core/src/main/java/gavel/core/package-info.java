@@ -10,7 +10,7 @@
  *   <li>{@code lane}, {@code repair}, {@code receipt}, {@code book}, {@code room} and {@code intake} are the jobs of
  *       bidding, and {@code bidding} wires them together for one auction.
  *   <li>{@code close} makes the cut, {@code tally} the result, and {@code opening} the amounts that the tally needs.
- *   <li>{@code log} orders the control log. {@code recovery} and {@code refill} bring a process back after a start.
+ *   <li>{@code log} orders the control log, and {@code roll} has a quorum sign a trader's view. {@code recovery} and {@code refill} bring a process back after a start.
  * </ol>
  */
 package gavel.core;

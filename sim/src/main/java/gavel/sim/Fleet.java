@@ -32,6 +32,7 @@ final class Fleet implements Machine.Operator {
     private final Plot plot;
     private final Scale scale;
     private final Cabal cabal;
+    private final RollAccomplices accomplices;
     private final Witness witness;
     private final Agenda agenda;
     private final List<Machine> machines = new ArrayList<>();
@@ -48,6 +49,7 @@ final class Fleet implements Machine.Operator {
         SortedMap<Integer, SigningKey> pooled = new TreeMap<>();
         plot.lies().keySet().forEach(liar -> pooled.put(liar, keys.identity(liar)));
         this.cabal = new Cabal(pooled, plot.schemes());
+        this.accomplices = new RollAccomplices(keys, plot.lies().keySet());
         this.witness = witness;
         this.agenda = agenda;
         boolean showsUnsynced = dice.nextBoolean();
@@ -116,6 +118,7 @@ final class Fleet implements Machine.Operator {
             if (!honest) {
                 liar.hear(from, message);
             }
+            accomplices.hear(validator, from, message);
             validator.onMessage(from, message);
         });
     }

@@ -4,6 +4,7 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
+import gavel.core.roll.Rolls;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.message.CloseMessage;
@@ -47,6 +48,7 @@ public final class Simulation {
     private static final long BIDDING_NS = 3500 * MS;
     private static final int CALM_BIDS = 6;
     private static final int READS = 16;
+    private static final int ROLLS = 8;
     private static final long LOOK_EVERY_NS = 50 * MS;
 
     /** Far more than any day needs. Past it, something is spinning. */
@@ -71,6 +73,7 @@ public final class Simulation {
     private final Nemesis nemesis;
     private final Market market;
     private final Exchange exchange;
+    private final RollReaders rollReaders;
     private long recoveryNs;
 
     private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
@@ -91,6 +94,7 @@ public final class Simulation {
         nemesis = new Nemesis(size, plot, fleet, network, agenda, dice.fork());
         market = new Market(keys.cluster(), new Capacity(seed), dice.fork());
         exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
+        rollReaders = new RollReaders(keys.cluster(), fleet, witness, agenda, root.fork());
     }
 
     public static Report run(long seed) {
@@ -152,6 +156,7 @@ public final class Simulation {
         runUntil(planHealing(lastCloseNs), () -> false);
         List<Machine> healed = nemesis.heal();
         requireResults(healed, Math.max(agenda.nowNs(), lastCloseNs));
+        requireAnExtract(healed);
         if (dice.chance(0.25)) {
             requireAnotherAuction(healed);
         }
@@ -236,6 +241,7 @@ public final class Simulation {
                 new GridFaults(exchange, agenda, new Dice(seed + sale.closesAtNs())).follow(auction);
             }
             planReads(auction);
+            rollReaders.plan(market.traders(), sale.closesAtNs(), ROLLS);
             planBars(auction);
             exchange.withdraw(sale, market.capacity().tripped(sale));
             if (first || dice.nextBoolean()) {
@@ -316,6 +322,22 @@ public final class Simulation {
                 witness.reopen(asked.getFirst(), auction);
             }
         }
+    }
+
+    /** A trader that gets none asks again. */
+    private void requireAnExtract(List<Machine> healed) {
+        Trader trader = market.traders().getFirst();
+        Machine machine = healed.stream()
+                .filter(it -> it.peer().shard() == trader.shard())
+                .findFirst()
+                .orElseThrow();
+        int before = rollReaders.answered();
+        long untilNs = agenda.nowNs() + PROMISED_NS;
+        while (rollReaders.answered() == before && agenda.nowNs() < untilNs) {
+            rollReaders.ask(machine, Rolls.Kind.QUESTION, trader, trader.key());
+            runUntil(agenda.nowNs() + 2 * SECOND, () -> rollReaders.answered() > before);
+        }
+        PROGRESS.require(rollReaders.answered() > before, () -> machine + " gives no extract");
     }
 
     /** Results alone would not show that the lanes still work. */

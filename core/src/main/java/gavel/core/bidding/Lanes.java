@@ -176,6 +176,10 @@ public final class Lanes {
         this.deposits = new Deposits(self, bidders, replica, lock.guard(counter), allotment, barrier);
     }
 
+    public Replica replica() {
+        return replica;
+    }
+
     public FirmLanes firm() {
         return checker;
     }

@@ -41,6 +41,19 @@ public enum Timer {
     /** Between the rounds of an auction's slow work beside the ticks. */
     AUCTION_ROUND(ofMillis(100)),
 
+    // Rolls
+
+    /** Traders' questions share one roll call in this time. */
+    ROLL_PERIOD(ofMillis(40)),
+    /** So do the pushes to those that watch. */
+    ROLL_PUSH_PERIOD(ofMillis(100)),
+    /** Between a signer's looks at whether it holds all that a call needs. */
+    ROLL_LOOK(ofMillis(10)),
+    /** When a caller asks again, unless a quorum has answered sooner. */
+    ROLL_ROUND(ofMillis(300)),
+    /** When a roll call is given up. No push is signed by a clock that is further behind the caller's. */
+    ROLL_LIFE(ofSeconds(2)),
+
     // Admission
 
     /** A lane takes no entry that came so long after the front of the shard's queues, and passes on those that came twice as long before it. */

@@ -151,6 +151,11 @@ public final class ControlLog {
         reads.await(reader);
     }
 
+    /** The highest block that it has committed or is locked on. A block's commit takes a quorum that has got so far. */
+    public long promisedHeight() {
+        return proofs.promisedHeight();
+    }
+
     public LogState state() {
         return proofs.state();
     }

@@ -22,6 +22,10 @@ final class Proofs {
         this.view = state.view().view();
     }
 
+    long promisedHeight() {
+        return lock().map(Lock::height).orElse(height());
+    }
+
     LogState state() {
         return state;
     }

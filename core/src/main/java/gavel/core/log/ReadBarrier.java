@@ -78,8 +78,7 @@ final class ReadBarrier {
             return;
         }
         if (from.shard() == 0) {
-            long height = proofs.lock().map(Lock::height).orElse(proofs.height());
-            self.send(from, new LogMessage.Height(question, height, false));
+            self.send(from, new LogMessage.Height(question, proofs.promisedHeight(), false));
         } else {
             gathering().otherShardsQuestions.put(from, question);
         }

@@ -4,7 +4,7 @@ import gavel.wire.Tag;
 
 /**
  * What one process sends another. Tags: 1-19 recovery, 20-49 lanes and the close, 50-89 the log, 90-129 opening,
- * 130-159 tallies, 160-169 refilling, 170-179 links. Any field may be a lie, so a handler checks every index and size before it uses it.
+ * 130-159 tallies, 160-169 refilling, 170-179 links, 180-189 rolls. Any field may be a lie, so a handler checks every index and size before it uses it.
  */
 public sealed interface Message
         permits Message.Heartbeat,
@@ -16,8 +16,7 @@ public sealed interface Message
                 LogMessage,
                 TallyMessage,
                 ResultMessage,
-                SlotsMessage,
-                RefillMessage,
+                SlotsMessage, RollMessage, RefillMessage,
                 HoldingsMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;

@@ -29,7 +29,7 @@ final class Access {
         /** The pass of the account that the path names, or the exchange's. */
         ACCOUNT,
 
-        /** The body shows whose entries are meant, so the route reads that and then asks {@link Access#viewer} or {@link KeyRights}. */
+        /** The body shows whose entries are meant, so the route reads that and then asks {@link Access#viewer} or {@link KeyObjections}. */
         OWNER,
 
         /** It tells nothing of any account's bids or money, unless the request shows that its sender knows the entry. */
@@ -86,7 +86,7 @@ final class Access {
                             laterBars.asOwner(
                                     request,
                                     pass.key(),
-                                    KeyRights.objection(backend.ledger(), request.auction(), pass.key()),
+                                    KeyObjections.objection(backend.ledger(), request.auction(), pass.key()),
                                     own -> step.accept(account -> account.equals(own.name()) || account.isEmpty()));
                         })));
     }
@@ -121,7 +121,7 @@ final class Access {
                         step.run();
                         return;
                     }
-                    refuse(KeyRights.objection(backend.ledger(), name, pass.key()));
+                    refuse(KeyObjections.objection(backend.ledger(), name, pass.key()));
                     laterBars.asOwner(request, pass.key(), Optional.empty(), _ -> step.run());
                 }));
     }

@@ -16,27 +16,12 @@ public final class AccountViews {
     private AccountViews() {}
 
     public static AccountInfo info(Validator validator, int number) {
-        return new AccountInfo(balance(validator, number), admissions(validator, number));
+        return AccountInfo.of(validator.log().ledger(), number, balance(validator, number).held());
     }
 
     public static Balance balance(Validator validator, int number) {
         Account account = validator.log().ledger().account(number);
         long heldCents = validator.heldCents(number);
         return Balance.of(account, new Money(Math.min(heldCents, Money.MAX_CENTS)));
-    }
-
-    private static List<AccountInfo.Admission> admissions(Validator validator, int number) {
-        List<AccountInfo.Admission> admissions = new ArrayList<>();
-        for (Auction auction : validator.log().ledger().unsettled()) {
-            Bidders bidders = auction.bidders();
-            if (!bidders.keys(number).suspended()) {
-                admissions.add(new AccountInfo.Admission(
-                        auction.id(),
-                        bidders.keys(number).key(),
-                        Ended.unlessEmpty(auction.withdrawnLots()).map(List::size),
-                        new Money(bidders.fundsCents(number))));
-            }
-        }
-        return admissions;
     }
 }

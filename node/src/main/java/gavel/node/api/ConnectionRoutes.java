@@ -31,7 +31,7 @@ final class ConnectionRoutes {
     }
 
     private void accept(Request request, AccountProof proof) {
-        KeyRights.objection(backend.ledger(), proof.account(), proof.key()).ifPresent(problem -> {
+        KeyObjections.objection(backend.ledger(), proof.account(), proof.key()).ifPresent(problem -> {
             throw problem;
         });
         request.caller().proved(proof.key());

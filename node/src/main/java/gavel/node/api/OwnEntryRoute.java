@@ -143,7 +143,7 @@ final class OwnEntryRoute {
 
     private Optional<Problem> objection(Asked asked) {
         Ledger ledger = backend.ledger();
-        return KeyRights.objection(ledger, asked.auction(), asked.question().key())
+        return KeyObjections.objection(ledger, asked.auction(), asked.question().key())
                 .or(() -> asked.question().body().afterEnd()
                                 && ledger.ended(asked.auction()).isEmpty()
                         ? Optional.of(new Problem(Problem.Kind.NOT_READY, "that auction has not ended here"))

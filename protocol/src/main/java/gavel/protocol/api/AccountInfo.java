@@ -1,5 +1,10 @@
 package gavel.protocol.api;
 
+import java.util.ArrayList;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.Ledger;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.wire.Added;
@@ -16,6 +21,21 @@ public record AccountInfo(Balance balance, List<Admission> admissions) {
      */
     public record Admission(
             Digest auction, VerifyingKey key, @Added Optional<Integer> withdrawnLots, Money funds) {}
+
+    public static AccountInfo of(Ledger ledger, int number, Money held) {
+        List<Admission> admissions = new ArrayList<>();
+        for (Auction auction : ledger.unsettled()) {
+            AuctionKeys keys = auction.bidders().keys(number);
+            if (!keys.suspended()) {
+                admissions.add(new Admission(
+                        auction.id(),
+                        keys.key(),
+                        Ended.unlessEmpty(auction.withdrawnLots()).map(List::size),
+                        new Money(auction.bidders().fundsCents(number))));
+            }
+        }
+        return new AccountInfo(Balance.of(ledger.account(number), held), admissions);
+    }
 
     public Optional<Admission> admission(Digest auction) {
         return admissions.stream()

@@ -10,6 +10,7 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
+import java.util.function.LongPredicate;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
@@ -279,6 +280,11 @@ public final class AuctionWatch {
                     .forEach(lateInShard.computeIfAbsent(from.peer().shard(), _ -> new HashSet<>())::addAll);
             requireLateOutOfCut();
         }
+    }
+
+    /** The entries that had a receipt at such a time. */
+    Stream<Bid> confirmed(LongPredicate atNs) {
+        return receipts.stream().filter(receipt -> atNs.test(receipt.atNs())).map(Acknowledged::bid);
     }
 
     void requireReadable(int shard, List<Machine> honest) {

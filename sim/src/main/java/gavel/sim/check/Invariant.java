@@ -49,6 +49,11 @@ public enum Invariant {
     /** What any quorum would show an account has every entry of that account that has had a receipt. */
     READS_HAVE_EVERY_RECEIPT,
 
+    /**
+     * An extract that verifies shows every receipt and every order that was confirmed before its question, and every receipt before the
+     * time that it claims. It shows a revoked key nothing.
+     */
+    EXTRACTS_ARE_CURRENT,
     /** No entry of a revoked key or a suspended account wins, or is published with an amount. */
     BARRED_KEYS_WIN_NOTHING,
 

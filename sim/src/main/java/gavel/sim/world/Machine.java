@@ -85,9 +85,13 @@ public final class Machine {
 
     /** The highest reading that the clock has ever had. */
     public long latestWallNs() {
-        return clockAheadNsFrom.subMap(0L, false, agenda.nowNs(), true).keySet().stream()
+        return latestWallNsAt(agenda.nowNs());
+    }
+
+    public long latestWallNsAt(long timeNs) {
+        return clockAheadNsFrom.subMap(0L, false, timeNs, true).keySet().stream()
                 .mapToLong(setAtNs -> wallNsAt(setAtNs - 1))
-                .reduce(wallNs(), Math::max);
+                .reduce(wallNsAt(timeNs), Math::max);
     }
 
     /** The running validator, for looking at. To make it do something, use {@link #call}. */

@@ -1,0 +1,27 @@
+package gavel.core.message;
+
+import gavel.protocol.roll.Asker;
+import gavel.wire.Digest;
+import java.util.List;
+import gavel.wire.Tag;
+import gavel.protocol.quorum.Vote;
+
+/** How a process gets a quorum of its shard to sign one answer for all who have just asked it. */
+public sealed interface RollMessage extends Message {
+    int MOST_ASKERS = 512;
+
+    /** How far each lane of an auction is to be counted. */
+    record Frontier(Digest auction, List<LaneMessage.Height> heights) {}
+
+    /** The receiver notes what it has promised by now, and signs what that gives these askers. */
+    @Tag(180)
+    record Call(long number, List<Asker> askers) implements RollMessage {}
+
+    /** The answers differed, since some asker was bidding. The receiver signs again, and counts at least this far. */
+    @Tag(181)
+    record Recall(long number, List<Frontier> frontiers) implements RollMessage {}
+
+    /** @param vote dated when the call came */
+    @Tag(182)
+    record Signed(long number, Digest statement, Vote vote) implements RollMessage {}
+}

@@ -1,0 +1,169 @@
+package gavel.core.roll;
+
+import java.util.ArrayList;
+import gavel.protocol.roll.Asker;
+import java.util.function.Consumer;
+import gavel.wire.Digest;
+import java.util.function.Function;
+import java.util.HashMap;
+import gavel.core.lane.Held;
+import gavel.core.host.Host;
+import gavel.core.lane.Lane;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.ledger.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import gavel.protocol.roll.Own;
+import gavel.core.lane.Replica;
+import gavel.protocol.roll.Schedule;
+import gavel.core.host.Self;
+import java.util.Set;
+import java.util.function.Supplier;
+import gavel.crypto.sign.VerifyingKey;
+
+/**
+ * Works out rolls on a worker, one job at a time. Each job first chains the batches that have been certified since the last, so
+ * a process that nobody asks does nothing.
+ */
+final class Clerk {
+    /** The most entries that one job chains, so that a first call in a long day does not keep a worker from the bids. */
+    private static final int SLICE = 4096;
+
+    private static final int MOST_WAITING = 256;
+
+    /** @param auctions those whose batches it needs chained */
+    private record Task<T>(Set<Digest> auctions, Supplier<T> job, Consumer<T> then) {
+        Runnable run() {
+            T result = job.get();
+            return () -> then.accept(result);
+        }
+    }
+
+    private final Self self;
+    private final Ledger ledger;
+    private final Supplier<List<Replica>> replicas;
+
+    /** It is replaced and never changed. */
+    private volatile Map<Digest, Chains> chains = Map.of();
+
+    private final Map<Digest, Map<LaneId, Integer>> chained = new HashMap<>();
+    private List<Task<?>> waiting = new ArrayList<>();
+    private boolean working;
+
+    /** @param replicas of the unsettled auctions with lines */
+    Clerk(Self self, Ledger ledger, Supplier<List<Replica>> replicas) {
+        this.self = self;
+        this.ledger = ledger;
+        this.replicas = replicas;
+        self.heapSpace().whenForgotten(this::forget);
+    }
+
+    List<Replica> replicas() {
+        return replicas.get();
+    }
+
+    /** For any thread. */
+    long entriesOf(VerifyingKey key) {
+        return chains.values().stream().mapToLong(it -> it.count(key)).sum();
+    }
+
+    /**
+     * Makes the roll that the ledger gives now, and gives it to {@code use} on the worker. It may be dropped if many wait.
+     *
+     * @param heights no higher than each lane is held
+     */
+    <T> void roll(List<Asker> askers, Heights heights, Function<Roll, T> use, Consumer<T> then) {
+        if (waiting.size() < MOST_WAITING) {
+            Schedule schedule = Schedule.of(ledger);
+            List<Optional<Own>> ledgerSays = new ArrayList<>(askers.size());
+            askers.forEach(asker -> ledgerSays.add(asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, key))));
+            Map<Digest, Chains> now = new HashMap<>();
+            replicas().forEach(replica -> now.put(replica.auction(), chainsOf(replica)));
+            waiting.add(new Task<>(
+                    now.keySet(), () -> use.apply(new Roll(schedule, askers, ledgerSays, now, heights)), then));
+            advance();
+        }
+    }
+
+    <T> void work(Supplier<T> job, Consumer<T> then) {
+        waiting.add(new Task<>(Set.of(), job, then));
+        advance();
+    }
+
+    /** Chains what is new, and then does what waits. */
+    void advance() {
+        if (working) {
+            return;
+        }
+
+        // An auction that has ended meanwhile is chained no further, so its roll would lack entries.
+        List<Digest> unsettled = replicas().stream().map(Replica::auction).toList();
+        waiting.removeIf(task -> !unsettled.containsAll(task.auctions()));
+
+        List<Runnable> news = new ArrayList<>();
+        boolean caughtUp = gather(news);
+        List<Task<?>> tasks = caughtUp ? waiting : List.of();
+        if (news.isEmpty() && tasks.isEmpty()) {
+            return;
+        }
+        waiting = caughtUp ? new ArrayList<>() : waiting;
+
+        working = true;
+        self.host()
+                .work(
+                        Host.Priority.NORMAL,
+                        () -> {
+                            news.forEach(Runnable::run);
+                            return tasks.stream().map(Task::run).toList();
+                        },
+                        results -> {
+                            results.forEach(Runnable::run);
+                            working = false;
+                            if (!caughtUp || !waiting.isEmpty()) {
+                                advance();
+                            }
+                        });
+    }
+
+    /** Says whether that was all. */
+    private boolean gather(List<Runnable> news) {
+        int left = SLICE;
+        for (Replica replica : replicas()) {
+            Chains into = chainsOf(replica);
+            Map<LaneId, Integer> done = chained.computeIfAbsent(replica.auction(), _ -> new HashMap<>());
+            for (Lane lane : replica.lanes()) {
+                for (int number = done.getOrDefault(lane.id(), 0) + 1; number <= lane.held(); number++) {
+                    if (left <= 0) {
+                        return false;
+                    }
+                    Held batch = lane.certified(number).orElseThrow();
+                    done.put(lane.id(), number);
+                    left -= batch.header().count();
+                    if (batch.header().count() > 0) {
+                        news.add(() -> into.add(batch));
+                    }
+                }
+            }
+        }
+        return true;
+    }
+
+    private Chains chainsOf(Replica replica) {
+        Chains known = chains.get(replica.auction());
+        if (known == null) {
+            known = new Chains(self.host().random().nextLong(), self.heapSpace().of(replica.auction()));
+            Map<Digest, Chains> more = new HashMap<>(chains);
+            more.put(replica.auction(), known);
+            chains = more;
+        }
+        return known;
+    }
+
+    private void forget(Digest auction) {
+        Map<Digest, Chains> fewer = new HashMap<>(chains);
+        fewer.remove(auction);
+        chains = fewer;
+        chained.remove(auction);
+    }
+}

@@ -1,0 +1,82 @@
+package gavel.core.roll;
+
+import java.util.ArrayList;
+import gavel.protocol.roll.Asker;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.roll.EntryChain;
+import gavel.protocol.roll.Cursor;
+import gavel.wire.Digest;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.roll.Extract;
+import java.util.List;
+import java.util.Map;
+import gavel.wire.MerkleTree;
+import java.util.Objects;
+import java.util.Optional;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.Schedule;
+
+/** One process's answer to each asker of a call, and the tree over them. It never changes, so any thread may read it. */
+final class Roll {
+    private final Schedule schedule;
+    private final Map<Digest, Chains> chains;
+    private final List<Optional<Own>> answers;
+    private final MerkleTree tree;
+    private final Digest statement;
+
+    /** @param ledgerSays for each asker, all but its chains */
+    Roll(
+            Schedule schedule,
+            List<Asker> askers,
+            List<Optional<Own>> ledgerSays,
+            Map<Digest, Chains> chains,
+            Heights heights) {
+        this.schedule = schedule;
+        this.chains = chains;
+        this.answers = new ArrayList<>(askers.size());
+
+        List<Digest> leaves = new ArrayList<>(askers.size());
+        for (int i = 0; i < askers.size(); i++) {
+            answers.add(ledgerSays
+                    .get(i)
+                    .map(own -> own.with(holding -> chainsOf(holding)
+                            .upTo(
+                                    heights.in(holding.cursor().auction()),
+                                    holding.keys().all()))));
+            leaves.add(askers.get(i).leaf(answers.getLast()));
+        }
+        this.tree = MerkleTree.of(leaves);
+        this.statement = schedule.statement(tree.root());
+    }
+
+    Digest statement() {
+        return statement;
+    }
+
+    Extract extract(int asker, long serial, List<Cursor> known, Certificate certificate) {
+        Optional<Own> own = answers.get(asker);
+        List<Entries> news = own.map(Own::holdings).orElse(List.of()).stream()
+                .map(holding -> news(holding, Cursor.among(known, holding.cursor().auction())))
+                .toList();
+        return new Extract(serial, schedule, own, news, tree.path(asker), certificate);
+    }
+
+    private Entries news(Own.Holding holding, Cursor known) {
+        if (Extract.isTooMany(holding.cursor().beyond(known))) {
+            return Entries.NONE;
+        }
+
+        List<Entries> news = new ArrayList<>();
+        for (EntryChain chain : holding.cursor().chains()) {
+            int count = known.at(chain).count();
+            if (count < chain.count()) {
+                news.addAll(chainsOf(holding).read(holding.keys().all().get(chain.key()), chain, count));
+            }
+        }
+        return Entries.concat(news);
+    }
+
+    private Chains chainsOf(Own.Holding holding) {
+        return Objects.requireNonNull(chains.get(holding.cursor().auction()));
+    }
+}

@@ -1,0 +1,166 @@
+package gavel.core.roll;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import gavel.protocol.roll.Asker;
+import java.util.function.Consumer;
+import gavel.core.log.ControlLog;
+import gavel.protocol.roll.Cursor;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.EnumMap;
+import gavel.protocol.roll.Extract;
+import java.util.HashMap;
+import gavel.protocol.ledger.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import gavel.core.lane.Replica;
+import gavel.core.message.RollMessage;
+import gavel.core.host.Self;
+import java.util.function.Supplier;
+import gavel.core.host.Timer;
+import gavel.crypto.sign.VerifyingKey;
+
+/** Gathers this process's askers into calls, at a pace that follows the demand, and answers its peers' calls. */
+public final class Rolls {
+    /** So many calls need not wait for their period, after a quiet spell. */
+    private static final int BURST = 8;
+
+    private static final int MOST_WAITING = 8 * RollMessage.MOST_ASKERS;
+
+    /** Calls are so many times further apart while receipts are slow. */
+    private static final int STRAINED = 4;
+
+    /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
+    public enum Kind {
+        /** Its salt shows that the roll is fresh. */
+        QUESTION(Timer.ROLL_PERIOD, RollMessage.MOST_ASKERS / 4),
+        /** Only the signers' times show that. */
+        PUSH(Timer.ROLL_PUSH_PERIOD, RollMessage.MOST_ASKERS);
+
+        private final Timer period;
+        private final int mostAskers;
+
+        Kind(Timer period, int mostAskers) {
+            this.period = period;
+            this.mostAskers = mostAskers;
+        }
+    }
+
+    /** An asker's place in a certified roll. */
+    public interface Proof {
+        /** For any thread but the core's, since it may read the disk. */
+        Extract extract(long serial, List<Cursor> known);
+    }
+
+    private record Waiter(Asker asker, Consumer<Optional<Proof>> then) {}
+
+    private final class Gathering {
+        final Kind kind;
+        final Deque<Waiter> accounts = new ArrayDeque<>();
+        final Deque<Waiter> strangers = new ArrayDeque<>();
+        long nextNs = self.host().monotonicNs();
+        int underWay;
+        boolean due;
+
+        Gathering(Kind kind) {
+            this.kind = kind;
+        }
+    }
+
+    private final Self self;
+    private final Ledger ledger;
+    private final Clerk clerk;
+    private final RollSigner signer;
+    private final Map<Kind, Gathering> gatherings = new EnumMap<>(Kind.class);
+    private final Map<Long, RollCaller> callers = new HashMap<>();
+
+    /** @param replicas of the unsettled auctions with lines */
+    public Rolls(Self self, ControlLog log, Supplier<List<Replica>> replicas) {
+        this.self = self;
+        this.ledger = log.ledger();
+        this.clerk = new Clerk(self, ledger, replicas);
+        this.signer = new RollSigner(self, log, clerk);
+    }
+
+    /**
+     * Tells {@code then} the proof, or nothing if no quorum signs soon or too many wait. The caller must have checked that the asker
+     * holds its key.
+     */
+    public void ask(Kind kind, Asker asker, Consumer<Optional<Proof>> then) {
+        Gathering gathering = gatherings.computeIfAbsent(kind, Gathering::new);
+        Deque<Waiter> queue = asker.key().flatMap(ledger::account).isPresent() ? gathering.accounts : gathering.strangers;
+        if (!self.active() || !self.liveness().hasQuorum() || queue.size() >= MOST_WAITING) {
+            then.accept(Optional.empty());
+            return;
+        }
+        queue.add(new Waiter(asker, then));
+        plan(gathering);
+    }
+
+    /** Has {@link #entriesOf} catch up with the lanes. */
+    public void refresh() {
+        clerk.advance();
+    }
+
+    /** It changes when a roll would show the key more entries. For any thread. */
+    public long entriesOf(VerifyingKey key) {
+        return clerk.entriesOf(key);
+    }
+
+    /** Only from this shard, once recovery has ended. */
+    public void onMessage(int sender, RollMessage message) {
+        switch (message) {
+            case RollMessage.Call call -> signer.onCall(sender, call);
+            case RollMessage.Recall recall -> signer.onRecall(sender, recall);
+            case RollMessage.Signed signed ->
+                Optional.ofNullable(callers.get(signed.number())).ifPresent(it -> it.onSigned(sender, signed));
+        }
+    }
+
+    private void plan(Gathering gathering) {
+        if (!gathering.due
+                && gathering.underWay < RollSigner.CALLS_KEPT / Kind.values().length
+                && !(gathering.accounts.isEmpty() && gathering.strangers.isEmpty())) {
+            gathering.due = true;
+            long waitNs = Math.max(0, gathering.nextNs - self.host().monotonicNs());
+            self.host().after(Duration.ofNanos(waitNs), () -> {
+                gathering.due = false;
+                call(gathering);
+                plan(gathering);
+            });
+        }
+    }
+
+    private void call(Gathering gathering) {
+        Kind kind = gathering.kind;
+        long periodNs = kind.period.ns() * (self.strain().isHigh() ? STRAINED : 1);
+        long nowNs = self.host().monotonicNs();
+        gathering.nextNs = nowNs + Math.max(gathering.nextNs - nowNs, -BURST * kind.period.ns()) + periodNs;
+
+        List<Waiter> waiters = new ArrayList<>();
+        for (Deque<Waiter> queue : List.of(gathering.accounts, gathering.strangers)) {
+            while (!queue.isEmpty() && waiters.size() < kind.mostAskers) {
+                waiters.add(queue.remove());
+            }
+        }
+
+        // At random, so that an answer to an earlier boot does not pass for one to this.
+        long number = self.host().random().nextLong();
+        long oldestNs = kind == Kind.PUSH ? self.host().wallNs() - Timer.ROLL_LIFE.ns() : Long.MIN_VALUE;
+        RollCaller caller = new RollCaller(
+                self, clerk, number, waiters.stream().map(Waiter::asker).toList(), oldestNs, outcome -> {
+                    callers.remove(number);
+                    gathering.underWay--;
+                    plan(gathering);
+                    for (int i = 0; i < waiters.size(); i++) {
+                        int place = i;
+                        waiters.get(i).then().accept(outcome.map(it -> it.proof(place)));
+                    }
+                });
+        callers.put(number, caller);
+        gathering.underWay++;
+        caller.start();
+    }
+}

@@ -1,0 +1,54 @@
+package gavel.protocol.roll;
+
+import gavel.protocol.ledger.Account;
+import gavel.protocol.api.AccountInfo;
+import java.util.ArrayList;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.protocol.Cluster;
+import java.util.function.Function;
+import gavel.protocol.api.KeyRights;
+import gavel.protocol.ledger.Ledger;
+import java.util.List;
+import gavel.protocol.Money;
+import java.util.Optional;
+import gavel.crypto.sign.VerifyingKey;
+
+/**
+ * What a roll tells the holder of one key.
+ *
+ * @param account with nothing held, since validators differ about that
+ * @param holdings for each unsettled auction with lines in which the key may read the account's entries
+ */
+public record Own(AccountInfo account, List<Holding> holdings) {
+    public record Holding(AuctionKeys keys, Cursor cursor) {}
+
+    /** All but the chains. It is empty unless the key may read an account of this shard. */
+    public static Optional<Own> of(Cluster cluster, int shard, Ledger ledger, VerifyingKey key) {
+        return ledger.account(key)
+                .filter(account -> KeyRights.objection(ledger, account, key).isEmpty())
+                .filter(account -> cluster.shardOf(account.name()) == shard)
+.flatMap(account -> ledger.accountNumber(account.name()))
+                .map(number -> new Own(AccountInfo.of(ledger, number, Money.ZERO), holdings(ledger, number, key)));
+    }
+
+    private static List<Holding> holdings(Ledger ledger, int number, VerifyingKey key) {
+        Account account = ledger.account(number);
+        List<Holding> holdings = new ArrayList<>();
+        for (Auction auction : ledger.unsettled()) {
+            AuctionKeys keys = ledger.keys(account, auction.id());
+            if (auction.hasLines() && (account.key().equals(key) || keys.key().equals(key))) {
+                holdings.add(new Holding(keys, Cursor.start(auction.id())));
+            }
+        }
+        return holdings;
+    }
+
+    public Own with(Function<Holding, List<EntryChain>> chains) {
+        List<Holding> filled = new ArrayList<>(holdings.size());
+        for (Holding holding : holdings) {
+            filled.add(new Holding(holding.keys, new Cursor(holding.cursor.auction(), chains.apply(holding))));
+        }
+        return new Own(account, filled);
+    }
+}

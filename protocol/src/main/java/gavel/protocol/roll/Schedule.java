@@ -1,0 +1,41 @@
+package gavel.protocol.roll;
+
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.api.AuctionInfo;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
+import java.util.stream.IntStream;
+import gavel.protocol.ledger.Ledger;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a roll tells everyone.
+ *
+ * @param first the position of the first of these auctions in the list of all
+ * @param auctions the last few that have ended, in that order, and then all the others
+ * @param successor the cluster that this one has handed over to, if it has
+ */
+public record Schedule(int first, List<AuctionInfo> auctions, Optional<Digest> successor) {
+    private static final int ENDED = 4;
+    private static final Domain ROLL = new Domain("roll");
+
+    public static Schedule of(Ledger ledger) {
+        int first = Math.max(0, ledger.endedCount() - ENDED);
+        return new Schedule(
+                first,
+                Stream.concat(
+                                IntStream.range(first, ledger.endedCount())
+                                        .mapToObj(place -> ledger.ended(place).id()),
+                                ledger.unsettled().stream().map(Auction::id))
+                        .map(id -> AuctionInfo.of(ledger, id))
+                        .toList(),
+                ledger.successor());
+    }
+
+    /** What the validators vote for, given the root of the askers' leaves. */
+    public Digest statement(Digest root) {
+        return ROLL.hash(this, root);
+    }
+}

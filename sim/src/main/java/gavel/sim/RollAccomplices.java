@@ -1,0 +1,44 @@
+package gavel.sim;
+
+import gavel.sim.world.Agenda;
+import gavel.protocol.quorum.Boots;
+import gavel.wire.Digest;
+import java.util.HashSet;
+import gavel.sim.cast.Keys;
+import gavel.core.message.Message;
+import gavel.core.host.Peer;
+import gavel.core.message.RollMessage;
+import java.util.Set;
+import gavel.core.Validator;
+import gavel.protocol.quorum.Vote;
+
+/**
+ * All liars sign any roll as soon as one honest process has, however far behind that is, and date it far ahead. So a roll needs only
+ * the fewest honest signers.
+ */
+final class RollAccomplices {
+    private static final long AHEAD_NS = 3600 * Agenda.SECOND;
+
+    private final Keys keys;
+    private final Set<Integer> liars;
+    private final Set<Digest> signed = new HashSet<>();
+
+    RollAccomplices(Keys keys, Set<Integer> liars) {
+        this.keys = keys;
+        this.liars = liars;
+    }
+
+    /** Before the caller hears a message. */
+    void hear(Validator caller, Peer from, Message message) {
+        if (message instanceof RollMessage.Signed(long number, Digest statement, Vote vote)
+                && !liars.contains(from.validator())
+                && signed.add(statement)) {
+            for (int liar : liars) {
+                Boots boots = Boots.none(keys.cluster().size()).with(liar, Integer.MAX_VALUE);
+                Vote echo = Vote.cast(
+                        keys.cluster(), from.shard(), statement, liar, vote.timeNs() + AHEAD_NS, boots, keys.identity(liar));
+                caller.onMessage(new Peer(liar, from.shard()), new RollMessage.Signed(number, statement, echo));
+            }
+        }
+    }
+}

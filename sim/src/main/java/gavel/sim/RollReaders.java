@@ -1,0 +1,126 @@
+package gavel.sim;
+
+import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
+import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
+
+import gavel.sim.world.Agenda;
+import gavel.protocol.Cluster;
+import gavel.protocol.roll.Cursor;
+import gavel.sim.world.Dice;
+import gavel.wire.Digest;
+import gavel.protocol.bid.Entries;
+import gavel.protocol.roll.Extract;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import gavel.sim.world.Machine;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import gavel.protocol.roll.RollQuestion;
+import gavel.sim.check.RollWatch;
+import gavel.core.roll.Rolls;
+import java.util.Set;
+import gavel.crypto.sign.SigningKey;
+import java.util.stream.Stream;
+import gavel.sim.cast.Trader;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.sim.check.Witness;
+
+/** Traders that ask single validators for extracts, liars too, and believe whatever verifies. */
+final class RollReaders {
+    /** What one key's holder has been shown. */
+    private static final class Folder {
+        final Set<Digest> shown = new HashSet<>();
+        List<Cursor> cursors = List.of();
+        Optional<Extract> last = Optional.empty();
+    }
+
+    private final Cluster cluster;
+    private final Fleet fleet;
+    private final Witness witness;
+    private final Agenda agenda;
+    private final Dice dice;
+    private final Map<VerifyingKey, Folder> folders = new HashMap<>();
+    private int answered;
+
+    RollReaders(Cluster cluster, Fleet fleet, Witness witness, Agenda agenda, Dice dice) {
+        this.cluster = cluster;
+        this.fleet = fleet;
+        this.witness = witness;
+        this.agenda = agenda;
+        this.dice = dice;
+    }
+
+    /** How many questions have had an extract that verifies. */
+    int answered() {
+        return answered;
+    }
+
+    /** Has all these ask one validator at a few moments, most of them while the last bids arrive. */
+    void plan(List<Trader> traders, long closeNs, int moments) {
+        for (int left = moments; left > 0; left--) {
+            long atNs = closeNs + (dice.chance(0.7) ? -dice.spanNs(10, 3000) : dice.spanNs(1, 3000));
+            agenda.at(Math.max(agenda.nowNs(), atNs), () -> {
+                int shard = dice.pick(traders).shard();
+                Machine machine = dice.pick(fleet.inShard(shard));
+                Rolls.Kind kind = dice.pick(List.of(Rolls.Kind.values()));
+                traders.stream()
+                        .filter(trader -> trader.shard() == shard)
+                        .forEach(trader -> ask(machine, kind, trader, dice.chance(0.8) ? trader.key() : trader.nextKey()));
+            });
+        }
+    }
+
+    void ask(Machine machine, Rolls.Kind kind, Trader trader, SigningKey key) {
+        Folder folder = folders.computeIfAbsent(key.verifyingKey(), _ -> new Folder());
+        List<Cursor> known = folder.cursors;
+        Digest nonce = new Digest(dice.nextLong(), dice.nextLong(), 0, 0);
+        RollQuestion question = RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known);
+        List<Machine> honest = fleet.all().stream().filter(witness::isHonest).toList();
+        RollWatch watch = new RollWatch(trader, key.verifyingKey(), honest, witness::auctions, agenda.nowNs());
+
+        Predicate<Extract> believed = extract -> extract.verify(cluster, trader.shard(), question, known);
+        EXTRACTS_ARE_CURRENT.require(
+                folder.last.filter(believed).isEmpty(), () -> "an old extract answers a new question");
+        machine.call(validator -> validator
+                .rolls()
+                .ask(kind, question.asker(0), proof -> proof.ifPresent(it -> {
+                    Extract extract = it.extract(0, known);
+                    if (believed.test(extract)) {
+                        take(folder, extract, known);
+                        watch.require(extract, folder.shown);
+                        EXTRACTS_ARE_CURRENT.require(
+                                doctored(extract).noneMatch(believed), () -> "an extract verifies with other entries");
+                    } else {
+                        ANSWERS_VERIFY.require(!witness.isHonest(machine), () -> machine + " gave a false extract");
+                    }
+                })));
+    }
+
+    private void take(Folder folder, Extract extract, List<Cursor> known) {
+        answered++;
+        folder.last = Optional.of(extract);
+        extract.news().forEach(news -> IntStream.range(0, news.count()).forEach(i -> folder.shown.add(news.leaf(i))));
+        folder.cursors = dice.nextBoolean() ? extract.after(known) : List.of();
+    }
+
+    /** What a liar could make of it: the last entry is left out, or another stands in its place. */
+    private static Stream<Extract> doctored(Extract extract) {
+        if (extract.news().isEmpty() || extract.news().getFirst().count() < 2) {
+            return Stream.empty();
+        }
+        Entries news = extract.news().getFirst();
+        Entries fewer = news.slice(0, news.count() - 1);
+        return Stream.of(fewer, Entries.concat(List.of(fewer, news.only(0))))
+                .filter(other -> !other.equals(news))
+                .map(other -> new Extract(
+                        extract.serial(),
+                        extract.schedule(),
+                        extract.own(),
+                        Stream.concat(Stream.of(other), extract.news().stream().skip(1)).toList(),
+                        extract.path(),
+                        extract.certificate()));
+    }
+}
