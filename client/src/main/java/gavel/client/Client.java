@@ -1,5 +1,6 @@
 package gavel.client;
 
+import gavel.client.read.RollReader;
 import gavel.client.bidding.Certificates;
 import gavel.client.bidding.Flaws;
 import gavel.client.clock.ClusterClock;
@@ -45,6 +46,7 @@ public final class Client implements AutoCloseable {
     private final Map<Integer, Links> links = new ConcurrentHashMap<>(2);
     private final Reader reader;
     private final ClusterClock clock;
+    private final RollReader rolls;
 
     private volatile boolean closed;
 
@@ -54,6 +56,7 @@ public final class Client implements AutoCloseable {
         this.connections = connections;
         this.reader = new Reader(this, new Credential.None(), Optional.empty());
         this.clock = new ClusterClock(this);
+        this.rolls = new RollReader(this);
     }
 
     public Cluster cluster() {
@@ -92,6 +95,10 @@ public final class Client implements AutoCloseable {
 
     public Reader reader() {
         return reader;
+    }
+
+    public RollReader rolls() {
+        return rolls;
     }
 
     public ClusterClock clock() {

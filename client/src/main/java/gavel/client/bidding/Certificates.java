@@ -1,5 +1,8 @@
 package gavel.client.bidding;
 
+import gavel.protocol.quorum.Certificate;
+import gavel.wire.Digest;
+import java.util.function.Function;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.quorum.Checks;
@@ -15,7 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 
 /**
- * Verifies each batch's certificate once for all the clients of a process, off their event loops. Certificates that
+ * Verifies each certificate once for all the clients of a process, off their event loops. Certificates that
  * wait together are verified together. Thread-safe.
  */
 public final class Certificates implements AutoCloseable {
@@ -24,11 +27,13 @@ public final class Certificates implements AutoCloseable {
 
     private static final int MOST_AT_ONCE = 8;
 
-    private record Waiting(CertifiedHeader certified, CompletableFuture<Boolean> verdict) {}
+    private record Waiting(Function<Checks, BooleanSupplier> check, CompletableFuture<Boolean> verdict) {}
+
+    private record Certified(int shard, Digest statement, Certificate certificate) {}
 
     private final Cluster cluster;
     private final ExecutorService workers;
-    private final Map<CertifiedHeader, CompletableFuture<Boolean>> verdicts = new ConcurrentHashMap<>();
+    private final Map<Object, CompletableFuture<Boolean>> verdicts = new ConcurrentHashMap<>();
 
     /** Bounded by the requests in flight, each of which waits for its certificates. */
     private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
@@ -40,6 +45,15 @@ public final class Certificates implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> verify(CertifiedHeader certified) {
+        return verify(certified, certified::check);
+    }
+
+    public CompletableFuture<Boolean> verify(int shard, Digest statement, Certificate certificate) {
+        return verify(
+                new Certified(shard, statement, certificate), checks -> checks.certificate(shard, statement, certificate));
+    }
+
+    private CompletableFuture<Boolean> verify(Object certified, Function<Checks, BooleanSupplier> check) {
         CompletableFuture<Boolean> fresh = new CompletableFuture<>();
         CompletableFuture<Boolean> known = verdicts.putIfAbsent(certified, fresh);
         if (known != null) {
@@ -48,7 +62,7 @@ public final class Certificates implements AutoCloseable {
         if (verdicts.size() > MOST_REMEMBERED) {
             verdicts.clear();
         }
-        waiting.add(new Waiting(certified, fresh));
+        waiting.add(new Waiting(check, fresh));
         workers.execute(this::verifyWaiting);
         return fresh;
     }
@@ -62,7 +76,7 @@ public final class Certificates implements AutoCloseable {
         Checks checks = new Checks(cluster);
         List<Runnable> replies = new ArrayList<>();
         for (Waiting next; replies.size() < MOST_AT_ONCE && (next = waiting.poll()) != null; ) {
-            BooleanSupplier valid = next.certified().check(checks);
+            BooleanSupplier valid = next.check().apply(checks);
             CompletableFuture<Boolean> verdict = next.verdict();
             replies.add(() -> verdict.complete(valid.getAsBoolean()));
         }

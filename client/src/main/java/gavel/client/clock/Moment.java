@@ -19,6 +19,10 @@ public record Moment(long wallNs, long stopwatchNs) {
         return new Moment(Times.nowNs(), System.nanoTime());
     }
 
+    public Moment minus(Duration time) {
+        return new Moment(wallNs - time.toNanos(), stopwatchNs - time.toNanos());
+    }
+
     public Duration until(Moment later) {
         return Duration.ofNanos(later.stopwatchNs - stopwatchNs);
     }

@@ -22,6 +22,9 @@ public final class Frames {
     /** The status that comes ahead of the reply to entries, as soon as the validator has them, and again if the cluster is slow. */
     public static final int NOTICE = 102;
 
+    /** The status of a reply that others will follow. */
+    public static final int PART = 206;
+
     /** A request for this path is answered at once, with nothing. */
     public static final String PING = "";
 

@@ -1,5 +1,6 @@
 package gavel.client.net;
 
+import gavel.protocol.api.Urls;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
@@ -56,6 +57,9 @@ public final class Link {
     private final CompletableFuture<Channel> dialling;
     private final Queue<Request> unsent = new ArrayDeque<>(1);
     private final Map<Integer, Request> unanswered = new HashMap<>(2);
+    /** Requests that have had a part of their answer. Nothing waits for the next. */
+    private final Map<Integer, Request> watches = new HashMap<>(0);
+
     private @Nullable Channel channel;
     private @Nullable SilenceWatch silence;
     private @Nullable Throwable ended;
@@ -236,19 +240,27 @@ public final class Link {
     }
 
     private int mostReplyBytes(int id) {
-        Request request = unanswered.get(id);
+        Request request = unanswered.getOrDefault(id, watches.get(id));
         return request == null ? 0 : request.call().mostReplyBytes();
     }
 
     private void received(Frames.ReplyHead head, byte[] body) {
         boolean notice = head.status() == Frames.NOTICE;
         Request request = unanswered.get(head.id());
-        if (request == null) {
+        if (watches.containsKey(head.id())) {
+            links.routes().onReceiving(validator);
+            (head.status() == Frames.PART ? watches.get(head.id()) : watches.remove(head.id()))
+                    .onReply()
+                    .accept(new Reply(head.status(), body, head.withoutQuorum()));
+        } else if (request == null) {
             end(new ProtocolException("it answered what was not asked"));
         } else if (notice) {
             request.onNotice().run();
         } else {
             unanswered.remove(head.id());
+            if (head.status() == Frames.PART && request.call().path().startsWith(Urls.WATCH)) {
+                watches.put(head.id(), request);
+            }
             if (!request.isPing()) {
                 waiting--;
             }
@@ -294,7 +306,8 @@ public final class Link {
         if (silence != null) {
             silence.stop();
         }
-        List<Request> lost = requests().toList();
+        List<Request> lost = Stream.concat(requests(), watches.values().stream()).toList();
+        watches.clear();
         unanswered.clear();
         unsent.clear();
         for (Request request : lost) {

@@ -14,7 +14,12 @@ public record Reply(int status, byte[] body, boolean withoutQuorum) {
     private static final int MAX_DETAIL_BYTES = 300;
 
     public boolean ok() {
-        return status == 200;
+        return status == 200 || isPart();
+    }
+
+    /** Whether more replies to the same request will follow. */
+    public boolean isPart() {
+        return status == Frames.PART;
     }
 
     /** Whether a long poll ended with nothing. */

@@ -152,7 +152,7 @@ final class Clerk {
     private Chains chainsOf(Replica replica) {
         Chains known = chains.get(replica.auction());
         if (known == null) {
-            known = new Chains(self.host().random().nextLong(), self.heapSpace().of(replica.auction()));
+            known = new Chains(self.host().random().nextLong(), self.heapSpace().of(replica.auction(), () -> !working));
             Map<Digest, Chains> more = new HashMap<>(chains);
             more.put(replica.auction(), known);
             chains = more;

@@ -54,6 +54,7 @@ public final class Api implements AutoCloseable {
         AuctionRoutes auctions = new AuctionRoutes(backend);
         this.access = new Access(backend, auctions, laterBars);
         BidRoutes bids = new BidRoutes(backend, access, metrics);
+        RollRoutes rolls = new RollRoutes(backend);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         ConnectionRoutes connection = new ConnectionRoutes(backend);
         AccountRoutes accounts = new AccountRoutes(backend);
@@ -63,6 +64,9 @@ public final class Api implements AutoCloseable {
         this.routes = List.of(
                 post(AUCTION + "/entries", bids::submit).openTo(ANYONE),
                 post(AUCTION + "/receipts", bids::receipts).openTo(ANYONE),
+                post(Urls.ROLL, rolls::ask).openTo(ANYONE),
+                post(Urls.WATCH, rolls::watch).openTo(ANYONE),
+                post(Urls.UNWATCH, rolls::unwatch).openTo(ANYONE),
                 post(AUCTION + "/account-entries", ownEntries::ask).openTo(OWNER),
                 post(AUCTION + "/fates", bids::fates).openTo(OWNER),
                 get(AUCTION + "/accounts/:account/wins", request -> results.wins(request, access))

@@ -112,6 +112,11 @@ final class Backend implements AutoCloseable {
         return readers(name, 1, NICENESS);
     }
 
+    /** For a short step that serves no one request. */
+    void onCore(Runnable step) {
+        coreThread.execute(step);
+    }
+
     void onCore(Request request, Runnable step) {
         request.on(core, () -> {
             requireRecovered();

@@ -190,6 +190,13 @@ final class FramedConnection extends ByteToMessageDecoder {
         }
 
         @Override
+        public void replyInPart(byte[] body) {
+            if (!answered) {
+                replies.add(new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body, body.length);
+            }
+        }
+
+        @Override
         public void markWithoutQuorum() {
             withoutQuorum = true;
         }

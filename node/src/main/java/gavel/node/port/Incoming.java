@@ -57,6 +57,11 @@ public interface Incoming {
     /** An empty body is sent as 204. */
     void reply(byte[] body);
 
+    /** Sends one reply of several. Only frames can carry more, so otherwise it is the last. */
+    default void replyInPart(byte[] body) {
+        reply(body);
+    }
+
     void reply(String mediaType, SharedBody body);
 
     /** Ends it with an error, which {@code json} gives as RFC 9457 has it. */

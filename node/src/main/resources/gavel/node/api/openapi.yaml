@@ -173,6 +173,58 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Answers"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/roll:
+    post:
+      operationId: roll
+      summary: The time, the auctions, and an account with its new entries, under a quorum's signatures
+      parameters:
+        - $ref: "#/components/parameters/edition"
+      requestBody:
+        required: true
+        description: A `RollQuestion`. One that names a key is signed for this validator, and goes to that account's shard.
+        content:
+          application/vnd.gavel.wire: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: It has no `own` if the key may read no account. If no quorum signs within 2 s, the status is 503.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Extract"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/watch:
+    post:
+      operationId: watch
+      summary: The same, and in frames one extract after another, each with status 206
+      parameters:
+        - name: prompt
+          in: query
+          description: With 1, an extract follows each change within a second, and one comes every 4 s. Otherwise one comes every 7 s.
+          schema: {type: integer, minimum: 0, maximum: 1}
+        - $ref: "#/components/parameters/edition"
+      requestBody:
+        required: true
+        description: A `RollQuestion`.
+        content:
+          application/vnd.gavel.wire: {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: The last extract. Over HTTP that is the first.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Extract"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/unwatch:
+    post:
+      operationId: unwatch
+      summary: Ends a watch that this connection has begun
+      requestBody:
+        required: true
+        description: The 32 bytes of its question's nonce.
+        content:
+          application/vnd.gavel.wire: {schema: {type: string, format: binary}}
+      responses:
+        "204": {description: "It has ended, or there was none."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/auctions/{auction}/account-entries:
     post:
       operationId: ownEntries

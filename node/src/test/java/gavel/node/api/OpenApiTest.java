@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.roll.Extract;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AccountProof;
@@ -32,6 +33,7 @@ class OpenApiTest {
                             Listing.class,
                             Answers.class,
                             AccountInfo.class,
+                            Extract.class,
                             CertifiedResult.class,
                             ProvedLots.class,
                             LotShares.class,

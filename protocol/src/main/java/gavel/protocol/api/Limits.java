@@ -1,5 +1,7 @@
 package gavel.protocol.api;
 
+import java.time.Duration;
+
 /** The most that one request may ask for. */
 public final class Limits {
     public static final int ENTRIES = 512;
@@ -27,6 +29,12 @@ public final class Limits {
     public static final int PAGES = 128;
 
     public static final int LONGEST_WAIT_MS = 10_000;
+
+    /** The longest time between two pushes to a watcher, unless the validator is short of time. */
+    public static final Duration PUSH = Duration.ofSeconds(7);
+
+    /** The same for one that also wants each change at once. */
+    public static final Duration PROMPT_PUSH = Duration.ofSeconds(4);
 
     private Limits() {}
 }

@@ -29,6 +29,9 @@ public final class Urls {
     public static final String NOTICE_HEADER = "gavel-notice";
 
     public static final String STATUS = "/v1/status";
+    public static final String ROLL = "/v1/roll";
+    public static final String WATCH = "/v1/watch";
+    public static final String UNWATCH = "/v1/unwatch";
     public static final String CONNECTION = "/v1/connection";
     public static final String AUCTIONS = "/v1/auctions";
     public static final String ACCOUNTS = "/v1/accounts";

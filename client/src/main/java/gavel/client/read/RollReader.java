@@ -1,0 +1,158 @@
+package gavel.client.read;
+
+import gavel.client.clock.ClockReading.Sample;
+import gavel.client.net.Call;
+import gavel.client.Client;
+import gavel.protocol.Cluster;
+import java.util.concurrent.CompletableFuture;
+import gavel.protocol.roll.Cursor;
+import gavel.wire.Digest;
+import java.time.Duration;
+import gavel.protocol.roll.Extract;
+import gavel.client.net.Links;
+import java.util.List;
+import gavel.client.clock.Moment;
+import java.util.Optional;
+import gavel.client.Reader;
+import gavel.client.net.Reply;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
+import java.security.SecureRandom;
+import gavel.crypto.sign.SigningKey;
+import gavel.client.policy.Timer;
+import gavel.protocol.api.Urls;
+import gavel.wire.Wire;
+
+/**
+ * Gets an {@link Extract} from one validator, which gives the time, the auctions and an account's view under a quorum's signatures. It
+ * asks more only if that one is slow or false. What it cannot get soon is left to the reads that ask a quorum themselves, which also
+ * explain a refusal or an outage. Thread-safe.
+ */
+public final class RollReader {
+    /** A handshake and two rounds of a roll call, with room to spare. After each such wait it has asked twice as many. */
+    private static final Duration PATIENCE = Duration.ofMillis(250);
+
+    private static final Duration LONGEST = Duration.ofMillis(2_500);
+
+    /** After a failure it asks nobody for so long, or every read in an outage would wait twice. */
+    private static final Duration REST = Duration.ofSeconds(5);
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** An account, one of its keys, and how far its entries are known. */
+    public record Holder(String account, SigningKey key, List<Cursor> known) {}
+
+    private final Client client;
+    private final Cluster cluster;
+    private volatile long restUntilNs = System.nanoTime();
+
+    public RollReader(Client client) {
+        this.client = client;
+        this.cluster = client.cluster();
+    }
+
+    /** The schedule as of some moment after this call. The clock has a quorum's reading by then. The future does not fail. */
+    public CompletableFuture<Optional<Schedule>> schedule() {
+        return new Asking(0, Optional.empty()).start().thenApply(extract -> extract.map(Extract::schedule));
+    }
+
+    /** The same with all that the key may read. */
+    public CompletableFuture<Optional<Extract>> read(Holder holder) {
+        return new Asking(cluster.shardOf(holder.account()), Optional.of(holder)).start();
+    }
+
+    RollQuestion question(int validator, Optional<Holder> holder) {
+        byte[] bytes = new byte[Digest.SIZE];
+        RANDOM.nextBytes(bytes);
+        Digest nonce = Digest.fromBytes(bytes);
+        return holder.map(it -> RollQuestion.sign(cluster, validator, nonce, it.key(), it.known()))
+                .orElseGet(() -> RollQuestion.anonymous(nonce));
+    }
+
+    /** Fails unless the reply is an extract for the question, with the cursors that earlier ones have left. It works off the loop. */
+    CompletableFuture<Extract> verify(int shard, RollQuestion question, List<Cursor> known, Reply reply) {
+        Extract extract = reply.as(Extract.class);
+        Optional<Digest> statement = extract.statement(question, known);
+        return client.certificates()
+                .verify(shard, Reader.verified(statement, statement.isPresent()).orElseThrow(), extract.certificate())
+                .thenApplyAsync(sound -> Reader.verified(extract, sound));
+    }
+
+    /** Each honest signer has read its clock since the question was made. */
+    void takeTime(Extract extract, Moment asked, long answeredNs) {
+        var _ = client.clock()
+                .take(
+                        extract.certificate().votes().stream()
+                                .map(vote -> new Sample(vote.validator(), vote.timeNs(), asked.stopwatchNs(), answeredNs))
+                                .toList(),
+                        asked);
+    }
+
+    /** It belongs to the loop. */
+    private final class Asking {
+        private final int shard;
+        private final Optional<Holder> holder;
+        private final Links links;
+        private final CompletableFuture<Optional<Extract>> result = new CompletableFuture<>();
+        private final long beganNs = System.nanoTime();
+        private List<Integer> order = List.of();
+        private int asked;
+        private int failed;
+        private Timer timer = Timer.NONE;
+
+        Asking(int shard, Optional<Holder> holder) {
+            this.shard = shard;
+            this.holder = holder;
+            this.links = client.links(shard);
+        }
+
+        CompletableFuture<Optional<Extract>> start() {
+            if (beganNs - restUntilNs < 0) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            links.loop().execute(() -> {
+                // If a quorum works, one of so many is in it.
+                order = links.preference().subList(0, cluster.size() - cluster.quorum() + 1);
+                widen();
+            });
+            return result;
+        }
+
+        private void widen() {
+            timer.cancel();
+            if (result.isDone()) {
+                return;
+            }
+            if (failed == order.size() || links.isClosed() || System.nanoTime() - beganNs >= LONGEST.toNanos()) {
+                restUntilNs = System.nanoTime() + REST.toNanos();
+                result.complete(Optional.empty());
+                return;
+            }
+            for (int wanted = Math.clamp(2L * asked, 1, order.size()); asked < wanted; asked++) {
+                ask(order.get(asked));
+            }
+            timer = links.loop().after(PATIENCE.toNanos(), this::widen);
+        }
+
+        private void ask(int validator) {
+            Moment began = Moment.now();
+            RollQuestion question = question(validator, holder);
+            var _ = links.to(validator)
+                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)))
+                    .thenComposeAsync(reply -> {
+                        long answeredNs = System.nanoTime();
+                        return verify(shard, question, question.known(), reply).thenAccept(extract -> {
+                            takeTime(extract, began, answeredNs);
+                            result.complete(Optional.of(extract));
+                        });
+                    })
+                    .whenCompleteAsync(
+                            (_, _) -> {
+                                if (++failed == asked || result.isDone()) {
+                                    widen();
+                                }
+                            },
+                            links.loop());
+        }
+    }
+}

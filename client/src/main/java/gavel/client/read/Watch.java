@@ -1,0 +1,209 @@
+package gavel.client.read;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import gavel.client.net.Call;
+import java.util.concurrent.CancellationException;
+import gavel.client.Client;
+import java.util.concurrent.CompletableFuture;
+import gavel.protocol.roll.Cursor;
+import java.time.Duration;
+import gavel.protocol.roll.Extract;
+import java.util.HashSet;
+import gavel.protocol.api.Limits;
+import gavel.client.net.Link;
+import gavel.client.net.Links;
+import java.util.List;
+import gavel.client.clock.Moment;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.OptionalLong;
+import gavel.client.net.Reply;
+import gavel.protocol.roll.RollQuestion;
+import java.util.Set;
+import gavel.protocol.api.Urls;
+import gavel.wire.Wire;
+
+/**
+ * Has one validator push an account's extracts, and moves on to another when they stop, are false or grow old. Thread-safe.
+ *
+ * <p>The first extract from each validator follows the question, and so gives the time. The stopwatch carries that on, and shows how
+ * old each later one is. So a liar can delay a view, and cannot hide that it does.
+ */
+public final class Watch implements AutoCloseable {
+    /** A validator is left once its pushes are so much older than they should be. Under load they give way to bids. */
+    private static final Duration SLACK = Duration.ofSeconds(10);
+
+    /** A push that took longer would misdate an instruction. */
+    private static final Duration PROMPT = Duration.ofSeconds(1);
+
+    private static final Duration LOOK = Duration.ofSeconds(2);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(16);
+
+    /** Pushes that wait to be checked. A validator sends two a second at most. */
+    private static final int MOST_WAITING = 16;
+
+    /** The folder that is kept current. Its methods run on threads of their own, one at a time, and may block. */
+    public interface Keeper {
+        RollReader.Holder holder();
+
+        /**
+         * Says whether to go on with this watch. It must not if it could not keep all that the extract shows.
+         *
+         * @param known the cursors that its entries follow
+         */
+        boolean keep(Extract extract, List<Cursor> known);
+    }
+
+    private final Client client;
+    private final int shard;
+    private final Links links;
+    private final boolean prompt;
+    private final Keeper keeper;
+
+    // These belong to the loop.
+    private final Set<Integer> left = new HashSet<>();
+    private @Nullable Feed feed;
+    private Duration pause = Duration.ZERO;
+
+    private volatile boolean closed;
+
+    /** @param prompt whether a change is to come within a second, and not only with the next regular push */
+    public Watch(Client client, int shard, boolean prompt, Keeper keeper) {
+        this.client = client;
+        this.shard = shard;
+        this.links = client.links(shard);
+        this.prompt = prompt;
+        this.keeper = keeper;
+    }
+
+    public Watch start() {
+        var _ = CompletableFuture.supplyAsync(keeper::holder, Thread::startVirtualThread)
+                .whenCompleteAsync((holder, _) -> begin(holder), links.loop());
+        return this;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        links.loop().execute(() -> Optional.ofNullable(feed).ifPresent(Feed::leave));
+    }
+
+    private void begin(RollReader.@Nullable Holder holder) {
+        if (closed || links.isClosed()) {
+            return;
+        } else if (holder == null) {
+            beginLater();
+            return;
+        }
+        // A client that has left so many may have left only honest ones in a bad moment.
+        if (left.size() > client.cluster().size() - client.cluster().quorum()) {
+            left.clear();
+        }
+        int validator = links.preference().stream()
+                .filter(it -> !left.contains(it))
+                .findFirst()
+                .orElseThrow();
+        feed = new Feed(validator, holder);
+        feed.open();
+    }
+
+    /** Every watcher of a validator may have lost it at once. */
+    private void beginLater() {
+        pause = Duration.ofNanos(Math.clamp(2 * pause.toNanos(), PROMPT.toNanos(), LONGEST_PAUSE.toNanos()));
+        var _ = links.loop().after(links.random().nextLong(pause.toNanos()), () -> {
+            var _ = start();
+        });
+    }
+
+    /** One validator's extracts for one question. */
+    private final class Feed {
+        private final int validator;
+        private final Moment asked = Moment.now();
+        private final RollQuestion question;
+        private final Link link;
+        private final AtomicInteger waiting = new AtomicInteger();
+        private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
+        private volatile boolean over;
+
+        // These belong to the checks, which run one after another.
+        private List<Cursor> known;
+
+        /** By how much the validators' time is ahead of the stopwatch, at least. */
+        private OptionalLong aheadNs = OptionalLong.empty();
+
+        /** The stopwatch's time up to which the view is whole. */
+        private volatile long throughNs = asked.stopwatchNs();
+
+        Feed(int validator, RollReader.Holder holder) {
+            this.validator = validator;
+            this.question = client.rolls().question(validator, Optional.of(holder));
+            this.known = holder.known();
+            this.link = links.to(validator);
+        }
+
+        void open() {
+            String path = Urls.withEdition(Urls.WATCH + (prompt ? "?prompt=1" : ""));
+            link.submit(
+                    Call.post(path, Wire.encode(question)), () -> {}, this::onReply, _ -> leave());
+            look();
+        }
+
+        private void look() {
+            Moment now = Moment.now();
+            Duration allowed = (prompt ? Limits.PROMPT_PUSH : Limits.PUSH).plus(SLACK);
+            if (now.stopwatchNs() - throughNs > allowed.toNanos() || !asked.runsTo(now)) {
+                leave();
+            } else if (!over && !links.isClosed()) {
+                var _ = links.loop().after(LOOK.toNanos(), this::look);
+            }
+        }
+
+        private void onReply(Reply reply) {
+            Moment came = Moment.now();
+            if (over || waiting.incrementAndGet() > MOST_WAITING) {
+                leave();
+                return;
+            }
+            checked = checked.thenRunAsync(() -> check(reply, came), Thread::startVirtualThread);
+            var _ = checked.whenCompleteAsync(
+                    (_, failure) -> {
+                        if (failure != null || !reply.isPart()) {
+                            leave();
+                        } else if (came.stopwatchNs() - asked.stopwatchNs() > SLACK.toNanos()) {
+                            pause = Duration.ZERO;
+                        }
+                    },
+                    links.loop());
+        }
+
+        private void check(Reply reply, Moment came) {
+            waiting.decrementAndGet();
+            Extract extract = client.rolls().verify(shard, question, known, reply).join();
+            long passedNs = extract.certificate().stampNs(client.cluster());
+            long sentNs = passedNs - came.stopwatchNs();
+            if (aheadNs.isEmpty()) {
+                client.rolls().takeTime(extract, asked, came.stopwatchNs());
+            } else if (aheadNs.getAsLong() - sentNs < PROMPT.toNanos() && asked.runsTo(came)) {
+                client.clock().carried().hear(passedNs, came.minus(PROMPT));
+            }
+            aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.orElse(sentNs)));
+            throughNs = Math.max(throughNs, Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong());
+
+            if (!closed && !keeper.keep(extract, known)) {
+                throw new CancellationException();
+            }
+            known = extract.after(known);
+        }
+
+        void leave() {
+            if (!over) {
+                over = true;
+                left.add(validator);
+                link.submit(Call.post(Urls.UNWATCH, question.nonce().bytes()), () -> {}, _ -> {}, _ -> {});
+                if (!closed) {
+                    beginLater();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package gavel.node.api;
+
+import gavel.protocol.roll.Asker;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import gavel.wire.Digest;
+import gavel.protocol.roll.Extract;
+import gavel.node.port.FairQueue;
+import java.util.Optional;
+import gavel.protocol.roll.RollQuestion;
+import gavel.core.roll.Rolls;
+import gavel.wire.Wire;
+
+/** Answers a trader with an {@link Extract}: once, or again and again for one that watches. */
+final class RollRoutes {
+    /** A cursor for every lane of every unsettled auction. */
+    private static final int MOST_BYTES = 256 << 10;
+
+    private final Backend backend;
+    private final Bodies bodies = new Bodies(MOST_BYTES, "a question has at most " + MOST_BYTES + " bytes", 8 << 20);
+    private final FairQueue extracts;
+    private final Watchers watchers;
+
+    RollRoutes(Backend backend) {
+        this.backend = backend;
+        this.extracts = backend.readers("api-extracts-", 1, 0);
+        this.watchers = new Watchers(backend);
+    }
+
+    void ask(Request request) {
+        answer(request, (_, extract) -> request.replyEncoded(request.encode(extract)));
+    }
+
+    void watch(Request request) {
+        boolean prompt = request.number("prompt", 1).orElse(0) == 1;
+        answer(request, (question, extract) -> watchers.start(request, question, prompt, extract));
+    }
+
+    void unwatch(Request request) {
+        bodies.read(request, body -> {
+            watchers.stop(request.caller(), Request.parse("the nonce", () -> Digest.fromBytes(body)));
+            request.replyEmpty();
+        });
+    }
+
+    private void answer(Request request, BiConsumer<RollQuestion, Extract> then) {
+        request.requireEdition();
+        bodies.read(
+                request,
+                body -> backend.checkSignature(request, () -> {
+                    RollQuestion question = Request.parse("the question", () -> Wire.decode(RollQuestion.class, body));
+                    if (!question.verify(backend.cluster(), backend.validator().self().validator())) {
+                        throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator");
+                    }
+                    Asker asker = question.asker(0);
+                    Consumer<Optional<Rolls.Proof>> reply =
+                            proof -> request.on(extracts, () -> then.accept(question, extract(request, question, proof)));
+                    backend.onCore(
+                            request,
+                            () -> Backend.change(() -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
+                }));
+    }
+
+    private static Extract extract(Request request, RollQuestion question, Optional<Rolls.Proof> proof) {
+        Extract extract = proof.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll"))
+                .extract(0, question.known());
+        if (extract.own().isPresent()) {
+            request.onLoop(() -> request.caller().proved(question.signed().orElseThrow().key()));
+        }
+        return extract;
+    }
+}

@@ -1,0 +1,167 @@
+package gavel.node.api;
+
+import java.util.ArrayList;
+import gavel.protocol.roll.Asker;
+import java.util.concurrent.atomic.AtomicBoolean;
+import gavel.node.port.Caller;
+import java.util.concurrent.ConcurrentHashMap;
+import gavel.protocol.roll.Cursor;
+import gavel.wire.Digest;
+import java.time.Duration;
+import gavel.protocol.roll.Extract;
+import gavel.node.port.FairQueue;
+import java.util.HashMap;
+import gavel.protocol.api.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import gavel.protocol.roll.RollQuestion;
+import gavel.core.roll.Rolls;
+import gavel.crypto.sign.VerifyingKey;
+
+/**
+ * Pushes extracts to the connections that watch an account. A watcher has one under way at most, so when the read budget is short
+ * the pushes come later and cover more. Each is worked out from the ledger anew, so a watch ends when its key is revoked.
+ */
+final class Watchers {
+    private static final Duration SCAN = Duration.ofMillis(500);
+
+    /** A key's oldest watch here ends when it has more. */
+    private static final int MOST_FOR_A_KEY = 16;
+
+    private record Name(Caller caller, Digest nonce) {}
+
+    /** Its fields belong to the pushes' thread. */
+    private static final class Watcher {
+        final Request request;
+        final RollQuestion question;
+        final boolean prompt;
+        List<Cursor> known;
+        long serial;
+        long askedNs = System.nanoTime();
+        long version = -1;
+        boolean underWay;
+
+        Watcher(Request request, RollQuestion question, boolean prompt) {
+            this.request = request;
+            this.question = question;
+            this.prompt = prompt;
+            this.known = question.known();
+        }
+
+        VerifyingKey key() {
+            return question.signed().orElseThrow().key();
+        }
+    }
+
+    private final Backend backend;
+    private final Rolls rolls;
+    private final FairQueue pushes;
+    private final Map<Name, Watcher> watchers = new ConcurrentHashMap<>();
+    private final Map<VerifyingKey, List<Watcher>> byKey = new HashMap<>();
+    private final AtomicBoolean scanning = new AtomicBoolean();
+
+    Watchers(Backend backend) {
+        this.backend = backend;
+        this.rolls = backend.validator().rolls();
+        this.pushes = backend.readers("api-pushes-", 1, 0);
+    }
+
+    /** The methods that are not private are for any thread. */
+    void start(Request request, RollQuestion question, boolean prompt, Extract first) {
+        request.on(pushes, () -> {
+            Watcher watcher = new Watcher(request, question, prompt);
+            Name name = new Name(request.caller(), question.nonce());
+            if (watchers.containsKey(name)) {
+                throw new Problem(Problem.Kind.MALFORMED, "this connection has a watch with that nonce");
+            }
+            if (first.own().isPresent()) {
+                add(name, watcher);
+            }
+            push(watcher, first);
+        });
+    }
+
+    void stop(Caller caller, Digest nonce) {
+        Optional.ofNullable(watchers.get(new Name(caller, nonce))).ifPresent(watcher -> watcher.request.replyEmpty());
+    }
+
+    private void add(Name name, Watcher watcher) {
+        watchers.put(name, watcher);
+        synchronized (byKey) {
+            List<Watcher> sharing = byKey.computeIfAbsent(watcher.key(), _ -> new ArrayList<>(1));
+            sharing.add(watcher);
+            if (sharing.size() > MOST_FOR_A_KEY) {
+                sharing.removeFirst().request.replyEmpty();
+            }
+        }
+        watcher.request.incoming().charge().whenOver(() -> remove(name, watcher));
+        if (!scanning.getAndSet(true)) {
+            backend.onCore(this::planScan);
+        }
+    }
+
+    private void remove(Name name, Watcher watcher) {
+        watchers.remove(name);
+        synchronized (byKey) {
+            byKey.computeIfPresent(watcher.key(), (_, sharing) -> sharing.remove(watcher) && sharing.isEmpty() ? null : sharing);
+        }
+    }
+
+    /** On the core's thread. */
+    private void planScan() {
+        backend.validator().self().host().afterAbout(SCAN, () -> {
+            rolls.refresh();
+            long height = backend.ledger().height();
+            if (!pushes.offer(this, 0, () -> scan(height))) {
+                planScan();
+            }
+        });
+    }
+
+    private void scan(long height) {
+        if (watchers.isEmpty()) {
+            scanning.set(false);
+            return;
+        }
+
+        long nowNs = System.nanoTime();
+        List<Runnable> asks = new ArrayList<>();
+        for (Watcher watcher : watchers.values()) {
+            long version = watcher.prompt ? height + rolls.entriesOf(watcher.key()) : watcher.version;
+            Duration quiet = watcher.prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
+            if (!watcher.underWay && (version != watcher.version || nowNs - watcher.askedNs >= quiet.minus(SCAN).toNanos())) {
+                watcher.underWay = true;
+                Asker asker = watcher.question.asker(++watcher.serial);
+                asks.add(() -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, version, nowNs)));
+            }
+        }
+        backend.onCore(() -> {
+            asks.forEach(Runnable::run);
+            planScan();
+        });
+    }
+
+    /** On the core's thread. Without a proof, the next scan tries again. */
+    private void onProof(Watcher watcher, Optional<Rolls.Proof> proof, long version, long askedNs) {
+        watcher.request.on(pushes, () -> {
+            watcher.underWay = false;
+            if (proof.isPresent()) {
+                watcher.version = version;
+                watcher.askedNs = askedNs;
+                push(watcher, proof.get().extract(watcher.serial, watcher.known));
+            }
+        });
+    }
+
+    private static void push(Watcher watcher, Extract extract) {
+        watcher.known = extract.after(watcher.known);
+        Request request = watcher.request;
+        byte[] encoded = request.encode(extract);
+        if (extract.own().isPresent()) {
+            request.onLoop(() -> request.incoming().replyInPart(encoded));
+        } else {
+            request.replyEncoded(encoded);
+        }
+    }
+}
