@@ -51,7 +51,7 @@ public final class AuctionOption {
      * auction of the same name is the same one, postponed. Only a quorum can say which listing that is now.
      */
     public AuctionInfo meant(Client client, Trader trader) {
-        listed.put(client, trader.auctions());
+        listed.put(client, trader.auctionsToBidIn());
         AuctionInfo auction = open(client);
         if (auction.hasEnded()) {
             requireCurrent(client);

@@ -1,5 +1,12 @@
 package gavel.client;
 
+import gavel.protocol.ledger.AuctionKeys;
+import gavel.wire.Digest;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import gavel.protocol.api.SlotPrefixes;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.bid.Entries;
 import java.util.Optional;
@@ -23,6 +30,24 @@ public record FoundEntries(
         boolean hasLines,
         OptionalLong timeNs,
         Optional<ClusterException> shortfall) {
+    /** What an extract adds to the known slots. A liar's lane can hold forgeries under any key, and lanes can hold copies. */
+    public static FoundEntries of(Digest auction, int shard, AuctionKeys keys, Entries news, SlotPrefixes known, long timeNs) {
+        Entries unknown = Entries.concat(IntStream.range(0, news.count())
+                .filter(i -> !known.has(SlotPrefixes.prefix(news.slot(auction, shard, i))))
+                .mapToObj(news::only)
+                .toList());
+        Map<Digest, Entries> signed = new LinkedHashMap<>();
+        unknown.wellSigned(auction, shard).stream()
+                .forEach(i -> signed.putIfAbsent(unknown.slot(auction, shard, i), unknown.only(i)));
+        return new FoundEntries(
+                Entries.concat(List.copyOf(signed.values())),
+                Set.copyOf(keys.voided()),
+                Optional.of(keys.key()).filter(_ -> !keys.suspended()),
+                true,
+                OptionalLong.of(timeNs),
+                Optional.empty());
+    }
+
     /** Throws the shortfall, if there is one. */
     public FoundEntries complete() {
         if (shortfall.isPresent()) {

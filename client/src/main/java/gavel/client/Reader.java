@@ -1,5 +1,8 @@
 package gavel.client;
 
+import gavel.protocol.roll.Schedule;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
@@ -114,14 +117,20 @@ public final class Reader {
 
     /** The cluster that this one has handed over to, if it has. */
     public CompletableFuture<Optional<Digest>> successor() {
-        return Futures.map(
+        return byRoll(schedule -> Optional.of(schedule.successor()), () -> Futures.map(
                 inquire(0, Call.get(Urls.SUCCESSOR), this::successor)
                         .provenOrAgreed(said -> said.proof().isPresent()),
-                Replies.Successor::cluster);
+                Replies.Successor::cluster));
     }
 
     /** The proof of this cluster's handover, if it has made one. */
     public CompletableFuture<Optional<HandoverProof>> handover() {
+        return byRoll(
+                schedule -> schedule.successor().isEmpty() ? Optional.of(Optional.empty()) : Optional.empty(),
+                this::agreedHandover);
+    }
+
+    private CompletableFuture<Optional<HandoverProof>> agreedHandover() {
         return inquire(0, Call.get(Urls.withEdition(Urls.HANDOVER)), reply -> {
                     Optional<HandoverProof> proof =
                             reply.as(Replies.Handover.class).proof();
@@ -171,6 +180,11 @@ public final class Reader {
 
     /** Every auction, oldest first. */
     public CompletableFuture<List<AuctionInfo>> auctions() {
+        return byRoll(
+                schedule -> Optional.of(schedule.auctions()).filter(_ -> schedule.first() == 0), this::agreedAuctions);
+    }
+
+    private CompletableFuture<List<AuctionInfo>> agreedAuctions() {
         CompletableFuture<List<AuctionInfo>> agreed = Paging.list(
                 from -> ask(
                                 0,
@@ -185,6 +199,21 @@ public final class Reader {
 
     /** The auction with this id, or else the latest with this name. */
     public CompletableFuture<AuctionInfo> auction(String nameOrId) {
+        Names.check("auction", nameOrId);
+        return byRoll(schedule -> schedule.find(nameOrId), () -> agreedAuction(nameOrId));
+    }
+
+    /**
+     * A quorum's signatures include an honest one against as many liars as secrecy does, so a roll's auctions need not be {@link
+     * #confirmed}.
+     */
+    private <T> CompletableFuture<T> byRoll(Function<Schedule, Optional<T>> read, Supplier<CompletableFuture<T>> otherwise) {
+        return Futures.then(
+                client.rolls().schedule(),
+                roll -> roll.flatMap(read).map(CompletableFuture::completedFuture).orElseGet(otherwise));
+    }
+
+    private CompletableFuture<AuctionInfo> agreedAuction(String nameOrId) {
         Call call = Call.get(Urls.withEdition(Urls.auction(Names.check("auction", nameOrId)) + recovering("?")));
         Inquiry<AuctionInfo> asked = inquire(0, call, reply -> {
             AuctionInfo info = reply.as(AuctionInfo.class);
@@ -362,7 +391,7 @@ public final class Reader {
 
     /** An auction that this reader has not seen open is taken to have just closed. */
     private long closeNs(Digest auction) {
-        return matched.stream()
+        return Stream.concat(matched.stream(), client.rolls().lastSeen().stream())
                 .filter(info -> info.id().equals(auction))
                 .mapToLong(AuctionInfo::closeNs)
                 .findAny()

@@ -3,6 +3,7 @@ package gavel.sim;
 import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
 
+import gavel.protocol.api.Limits;
 import gavel.sim.world.Agenda;
 import gavel.protocol.Cluster;
 import gavel.protocol.roll.Cursor;
@@ -77,19 +78,19 @@ final class RollReaders {
         Folder folder = folders.computeIfAbsent(key.verifyingKey(), _ -> new Folder());
         List<Cursor> known = folder.cursors;
         Digest nonce = new Digest(dice.nextLong(), dice.nextLong(), 0, 0);
-        RollQuestion question = RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known);
+        RollQuestion question = RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known, Limits.OWN_ENTRIES);
         List<Machine> honest = fleet.all().stream().filter(witness::isHonest).toList();
         RollWatch watch = new RollWatch(trader, key.verifyingKey(), honest, witness::auctions, agenda.nowNs());
 
-        Predicate<Extract> believed = extract -> extract.verify(cluster, trader.shard(), question, known);
+        Predicate<Extract> believed = extract -> extract.verify(cluster, trader.shard(), question);
         EXTRACTS_ARE_CURRENT.require(
                 folder.last.filter(believed).isEmpty(), () -> "an old extract answers a new question");
         machine.call(validator -> validator
                 .rolls()
                 .ask(kind, question.asker(0), proof -> proof.ifPresent(it -> {
-                    Extract extract = it.extract(0, known);
+                    Extract extract = it.extract(question, 0);
                     if (believed.test(extract)) {
-                        take(folder, extract, known);
+                        take(folder, extract, question);
                         watch.require(extract, folder.shown);
                         EXTRACTS_ARE_CURRENT.require(
                                 doctored(extract).noneMatch(believed), () -> "an extract verifies with other entries");
@@ -99,11 +100,11 @@ final class RollReaders {
                 })));
     }
 
-    private void take(Folder folder, Extract extract, List<Cursor> known) {
+    private void take(Folder folder, Extract extract, RollQuestion question) {
         answered++;
         folder.last = Optional.of(extract);
         extract.news().forEach(news -> IntStream.range(0, news.count()).forEach(i -> folder.shown.add(news.leaf(i))));
-        folder.cursors = dice.nextBoolean() ? extract.after(known) : List.of();
+        folder.cursors = dice.nextBoolean() ? question.after(extract).known() : List.of();
     }
 
     /** What a liar could make of it: the last entry is left out, or another stands in its place. */

@@ -154,6 +154,12 @@ public final class ClusterClock {
 
     /** Makes do with 2q - n, if no more answer. */
     private CompletableFuture<ClockReading> ask(int validators) {
+        return Futures.then(
+                client.rolls().schedule(),
+                roll -> roll.isPresent() ? CompletableFuture.completedFuture(ofQuorum().orElseThrow()) : askEach(validators));
+    }
+
+    private CompletableFuture<ClockReading> askEach(int validators) {
         Moment began = Moment.now();
         return Futures.map(
                 clocks(began).ofAtLeast(validators).makingDo().agreed(_ -> true), samples -> take(samples, began));

@@ -92,9 +92,14 @@ public final class Links implements Transport {
 
     /** Proves an account on the open connections, and on every later one. */
     public void identify(Identity account) {
+        identify(account, 0);
+    }
+
+    /** The same, but for a validator that has had proof already. */
+    public void identify(Identity account, int except) {
         if (identity.filter(account::hasKeyOf).isEmpty()) {
             identity = Optional.of(account);
-            List.copyOf(links.values()).stream().filter(Link::isOpen).forEach(account::proveOn);
+            List.copyOf(links.values()).stream().filter(link -> link.isOpen() && link.validator() != except).forEach(account::proveOn);
         }
     }
 
@@ -137,6 +142,10 @@ public final class Links implements Transport {
             routes.onReceiving(link.validator());
         }
         return receiving.size() - liars;
+    }
+
+    public boolean isReceivingFromAny(List<Integer> validators) {
+        return validators.stream().map(links::get).anyMatch(link -> link != null && link.isReceiving());
     }
 
     /** Ends the connections of a client that is closed. */

@@ -1,5 +1,8 @@
 package gavel.client.read;
 
+import gavel.protocol.api.AuctionInfo;
+import gavel.client.net.Identity;
+import gavel.protocol.ledger.Stage;
 import gavel.client.clock.ClockReading.Sample;
 import gavel.client.net.Call;
 import gavel.client.Client;
@@ -40,11 +43,16 @@ public final class RollReader {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /** An account, one of its keys, and how far its entries are known. */
-    public record Holder(String account, SigningKey key, List<Cursor> known) {}
+    public record Holder(String account, SigningKey key, List<Cursor> known, int mostEntries) {}
+
+    /** An extract that has verified. */
+    public record Answer(RollQuestion question, Extract extract) {}
 
     private final Client client;
     private final Cluster cluster;
     private volatile long restUntilNs = System.nanoTime();
+
+    private volatile List<AuctionInfo> open = List.of();
 
     public RollReader(Client client) {
         this.client = client;
@@ -53,11 +61,16 @@ public final class RollReader {
 
     /** The schedule as of some moment after this call. The clock has a quorum's reading by then. The future does not fail. */
     public CompletableFuture<Optional<Schedule>> schedule() {
-        return new Asking(0, Optional.empty()).start().thenApply(extract -> extract.map(Extract::schedule));
+        return new Asking(0, Optional.empty()).start().thenApply(answer -> answer.map(it -> it.extract().schedule()));
     }
 
-    /** The same with all that the key may read. */
-    public CompletableFuture<Optional<Extract>> read(Holder holder) {
+    /** The open auctions of the latest extract that had any. */
+    public List<AuctionInfo> lastSeen() {
+        return open;
+    }
+
+    /** An extract from after this call, with all that the key may read. */
+    public CompletableFuture<Optional<Answer>> read(Holder holder) {
         return new Asking(cluster.shardOf(holder.account()), Optional.of(holder)).start();
     }
 
@@ -65,14 +78,14 @@ public final class RollReader {
         byte[] bytes = new byte[Digest.SIZE];
         RANDOM.nextBytes(bytes);
         Digest nonce = Digest.fromBytes(bytes);
-        return holder.map(it -> RollQuestion.sign(cluster, validator, nonce, it.key(), it.known()))
+        return holder.map(it -> RollQuestion.sign(cluster, validator, nonce, it.key(), it.known(), it.mostEntries()))
                 .orElseGet(() -> RollQuestion.anonymous(nonce));
     }
 
-    /** Fails unless the reply is an extract for the question, with the cursors that earlier ones have left. It works off the loop. */
-    CompletableFuture<Extract> verify(int shard, RollQuestion question, List<Cursor> known, Reply reply) {
+    /** Fails unless the reply is an extract for the question. It works off the loop. */
+    CompletableFuture<Extract> verify(int shard, RollQuestion question, Reply reply) {
         Extract extract = reply.as(Extract.class);
-        Optional<Digest> statement = extract.statement(question, known);
+        Optional<Digest> statement = extract.statement(question);
         return client.certificates()
                 .verify(shard, Reader.verified(statement, statement.isPresent()).orElseThrow(), extract.certificate())
                 .thenApplyAsync(sound -> Reader.verified(extract, sound));
@@ -80,6 +93,8 @@ public final class RollReader {
 
     /** Each honest signer has read its clock since the question was made. */
     void takeTime(Extract extract, Moment asked, long answeredNs) {
+        List<AuctionInfo> seen = extract.schedule().auctions().stream().filter(it -> it.stage() == Stage.OPEN).toList();
+        open = seen.isEmpty() ? open : seen;
         var _ = client.clock()
                 .take(
                         extract.certificate().votes().stream()
@@ -88,12 +103,18 @@ public final class RollReader {
                         asked);
     }
 
+    /** The question has proved the account on its own connection. */
+    void identify(int shard, int validator, Holder holder) {
+        Links links = client.links(shard);
+        links.loop().execute(() -> links.identify(new Identity(cluster, holder.account(), holder.key()), validator));
+    }
+
     /** It belongs to the loop. */
     private final class Asking {
         private final int shard;
         private final Optional<Holder> holder;
         private final Links links;
-        private final CompletableFuture<Optional<Extract>> result = new CompletableFuture<>();
+        private final CompletableFuture<Optional<Answer>> result = new CompletableFuture<>();
         private final long beganNs = System.nanoTime();
         private List<Integer> order = List.of();
         private int asked;
@@ -106,7 +127,7 @@ public final class RollReader {
             this.links = client.links(shard);
         }
 
-        CompletableFuture<Optional<Extract>> start() {
+        CompletableFuture<Optional<Answer>> start() {
             if (beganNs - restUntilNs < 0) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
@@ -131,7 +152,16 @@ public final class RollReader {
             for (int wanted = Math.clamp(2L * asked, 1, order.size()); asked < wanted; asked++) {
                 ask(order.get(asked));
             }
-            timer = links.loop().after(PATIENCE.toNanos(), this::widen);
+            timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessArriving);
+        }
+
+        /** On a slow line more copies would only share it. */
+        private void widenUnlessArriving() {
+            if (links.isReceivingFromAny(order.subList(0, asked))) {
+                timer = links.loop().after(3 * PATIENCE.toNanos(), this::widen);
+            } else {
+                widen();
+            }
         }
 
         private void ask(int validator) {
@@ -141,9 +171,10 @@ public final class RollReader {
                     .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)))
                     .thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
-                        return verify(shard, question, question.known(), reply).thenAccept(extract -> {
+                        return verify(shard, question, reply).thenAccept(extract -> {
                             takeTime(extract, began, answeredNs);
-                            result.complete(Optional.of(extract));
+                            holder.filter(_ -> extract.own().isPresent()).ifPresent(it -> identify(shard, validator, it));
+                            result.complete(Optional.of(new Answer(question, extract)));
                         });
                     })
                     .whenCompleteAsync(

@@ -36,6 +36,9 @@ public final class Watch implements AutoCloseable {
     /** A push that took longer would misdate an instruction. */
     private static final Duration PROMPT = Duration.ofSeconds(1);
 
+    /** A view that is so much older than it should be is not called current. */
+    private static final Duration LATE = Duration.ofSeconds(3);
+
     private static final Duration LOOK = Duration.ofSeconds(2);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(16);
 
@@ -49,10 +52,13 @@ public final class Watch implements AutoCloseable {
         /**
          * Says whether to go on with this watch. It must not if it could not keep all that the extract shows.
          *
-         * @param known the cursors that its entries follow
+         * @param question has the cursors that its entries follow
          */
-        boolean keep(Extract extract, List<Cursor> known);
+        boolean keep(Extract extract, RollQuestion question);
     }
+
+    /** @param at when the validators' time was {@code throughNs} */
+    private record Kept(long throughNs, Moment at) {}
 
     private final Client client;
     private final int shard;
@@ -65,6 +71,7 @@ public final class Watch implements AutoCloseable {
     private @Nullable Feed feed;
     private Duration pause = Duration.ZERO;
 
+    private volatile Optional<Kept> kept = Optional.empty();
     private volatile boolean closed;
 
     /** @param prompt whether a change is to come within a second, and not only with the next regular push */
@@ -80,6 +87,19 @@ public final class Watch implements AutoCloseable {
         var _ = CompletableFuture.supplyAsync(keeper::holder, Thread::startVirtualThread)
                 .whenCompleteAsync((holder, _) -> begin(holder), links.loop());
         return this;
+    }
+
+    /** The validators' time before which the keeper has had every receipt and order. It is empty if the last push is overdue. */
+    public OptionalLong throughNs() {
+        Moment now = Moment.now();
+        return kept.stream()
+                .filter(it -> it.at().runsTo(now) && it.at().until(now).compareTo(period().plus(LATE)) < 0)
+                .mapToLong(Kept::throughNs)
+                .findAny();
+    }
+
+    private Duration period() {
+        return prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
     }
 
     @Override
@@ -120,13 +140,14 @@ public final class Watch implements AutoCloseable {
         private final int validator;
         private final Moment asked = Moment.now();
         private final RollQuestion question;
-        private final Link link;
+        private final RollReader.Holder holder;
+private final Link link;
         private final AtomicInteger waiting = new AtomicInteger();
         private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
         private volatile boolean over;
 
         // These belong to the checks, which run one after another.
-        private List<Cursor> known;
+        private RollQuestion moved;
 
         /** By how much the validators' time is ahead of the stopwatch, at least. */
         private OptionalLong aheadNs = OptionalLong.empty();
@@ -137,7 +158,8 @@ public final class Watch implements AutoCloseable {
         Feed(int validator, RollReader.Holder holder) {
             this.validator = validator;
             this.question = client.rolls().question(validator, Optional.of(holder));
-            this.known = holder.known();
+            this.holder = holder;
+this.moved = question;
             this.link = links.to(validator);
         }
 
@@ -150,7 +172,7 @@ public final class Watch implements AutoCloseable {
 
         private void look() {
             Moment now = Moment.now();
-            Duration allowed = (prompt ? Limits.PROMPT_PUSH : Limits.PUSH).plus(SLACK);
+            Duration allowed = period().plus(SLACK);
             if (now.stopwatchNs() - throughNs > allowed.toNanos() || !asked.runsTo(now)) {
                 leave();
             } else if (!over && !links.isClosed()) {
@@ -178,21 +200,23 @@ public final class Watch implements AutoCloseable {
 
         private void check(Reply reply, Moment came) {
             waiting.decrementAndGet();
-            Extract extract = client.rolls().verify(shard, question, known, reply).join();
+            Extract extract = client.rolls().verify(shard, moved, reply).join();
             long passedNs = extract.certificate().stampNs(client.cluster());
             long sentNs = passedNs - came.stopwatchNs();
             if (aheadNs.isEmpty()) {
                 client.rolls().takeTime(extract, asked, came.stopwatchNs());
+extract.own().ifPresent(_ -> client.rolls().identify(shard, validator, holder));
             } else if (aheadNs.getAsLong() - sentNs < PROMPT.toNanos() && asked.runsTo(came)) {
                 client.clock().carried().hear(passedNs, came.minus(PROMPT));
             }
             aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.orElse(sentNs)));
             throughNs = Math.max(throughNs, Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong());
 
-            if (!closed && !keeper.keep(extract, known)) {
+            if (!closed && !keeper.keep(extract, moved)) {
                 throw new CancellationException();
             }
-            known = extract.after(known);
+            moved = moved.after(extract);
+            kept = Optional.of(new Kept(extract.throughNs(), came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
         }
 
         void leave() {

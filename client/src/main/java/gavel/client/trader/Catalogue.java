@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import java.util.BitSet;
+import gavel.protocol.roll.Schedule;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.LotHistory;
@@ -32,6 +34,9 @@ final class Catalogue {
     private final Map<Digest, Integer> positions = new HashMap<>();
 
     private final Set<AuctionInfo> written = new HashSet<>();
+    /** The positions at which an auction has been heard to have ended. */
+    private final BitSet endedAt = new BitSet();
+
     private Fact.Admitted admitted = new Fact.Admitted(Optional.empty(), List.of());
 
     /** The thread that is in a look, and whether it has read the file in it. */
@@ -132,12 +137,25 @@ final class Catalogue {
         return auction.stage() == Stage.SETTLED;
     }
 
-    synchronized void hear(List<AuctionInfo> listed) {
+    void hear(List<AuctionInfo> listed) {
+        hear(0, listed);
+    }
+
+    /** Takes nothing, and says false, unless it has all the auctions that ended before these. */
+    synchronized boolean hear(Schedule schedule) {
         catchUp();
-        for (int position = 0; position < listed.size(); position++) {
-            AuctionInfo auction = listed.get(position);
-            if (!written.contains(auction)) {
-                keep(new Fact.Heard(position, auction));
+        boolean follows = endedAt.nextClearBit(0) >= schedule.first();
+        if (follows) {
+            hear(schedule.first(), schedule.auctions());
+        }
+        return follows;
+    }
+
+    private synchronized void hear(int first, List<AuctionInfo> listed) {
+        catchUp();
+        for (int i = 0; i < listed.size(); i++) {
+            if (!written.contains(listed.get(i))) {
+                keep(new Fact.Heard(first + i, listed.get(i)));
             }
         }
         var _ = journal.flush();
@@ -180,6 +198,7 @@ final class Catalogue {
         if (fact instanceof Fact.Heard(int position, AuctionInfo auction)) {
             hear(auction);
             written.add(auction);
+            endedAt.set(position, endedAt.get(position) || auction.hasEnded());
             if (auction.hasEnded() || !hasPosition(auction.id())) {
                 positions.put(auction.id(), position);
             }

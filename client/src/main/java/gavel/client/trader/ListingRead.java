@@ -1,5 +1,7 @@
 package gavel.client.trader;
 
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.Own;
 import gavel.client.ClusterException;
 import gavel.client.Extent;
 import gavel.client.FoundEntries;
@@ -46,6 +48,11 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Survey.Depth depth, Progress progress) {
+        return read(depth, progress, auction.hasEnded() ? Optional.empty() : new Extracts(trader).read(Extracts.FEW));
+    }
+
+    /** It searches only if the extract does not have all that the folder lacks. */
+    Optional<ClusterException> read(Survey.Depth depth, Progress progress, Optional<Extracts.Shown> shown) {
 
         readBackWithNewKeys();
         boolean complete = trader.stores.look(this::lacksNothing);
@@ -57,15 +64,57 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         }
         try {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
-            var _ = trader.keys.withAny(
-                    key -> conclude(search(key, depth, terms, progress)).complete());
-            if (!auction.hasEnded()) {
+            Optional<Own.Holding> holding = shown.filter(_ -> !auction.hasEnded()).flatMap(it -> it.extract().holding(auction.id()));
+            int recalls = trader.stores.look(() -> store().words().recalls());
+            Optional<FoundEntries> found = holding.flatMap(it -> take(shown.orElseThrow(), it));
+            boolean isIdle = shown.filter(Extracts.Shown::isPushed).isPresent() && found.filter(this::isNoNews).isPresent();
+            if (found.isEmpty()) {
+                var _ = trader.keys.withAny(
+                        key -> conclude(search(key, depth, terms, progress)).complete());
+            } else if (!isIdle) {
+                var _ = conclude(keep(found.get(), terms));
+            }
+            // A search shows every certified entry, and began after the extract.
+            holding.ifPresent(it -> advance(it.cursor(), recalls));
+            if (!auction.hasEnded() && !isIdle) {
                 lookUp(SINGLES, progress);
             }
             return Optional.empty();
         } catch (ClusterException e) {
             return Optional.of(e).filter(_ -> !complete);
         }
+    }
+
+    /** The entries of the extract that the folder lacks, if they are all that it lacks. */
+    private Optional<FoundEntries> take(Extracts.Shown shown, Own.Holding holding) {
+        boolean follows = trader.stores.look(() -> store().words().skipping().below() == 0
+                && shown.question().known(auction.id()).beyond(store().words().cursor()) == 0);
+        if (!follows || !shown.question().wants(holding.cursor())) {
+            return Optional.empty();
+        }
+        Entries news = shown.extract().news().get(shown.extract().holdings().indexOf(holding));
+        return Optional.of(FoundEntries.of(
+                auction.id(),
+                trader.shard,
+                holding.keys(),
+                news,
+                news.count() == 0 ? SlotPrefixes.NONE : knownSlots(),
+                shown.extract().throughNs()));
+    }
+
+    private boolean isNoNews(FoundEntries found) {
+        return found.entries().count() == 0
+                && trader.stores.look(() -> store().words().lastRead().isPresent()
+                        && store().words().voided().containsAll(found.voided()));
+    }
+
+    private void advance(Cursor shown, int recalls) {
+        var _ = trader.stores.look(() -> {
+            if (store().words().skipping().below() == 0) {
+                store().words().advance(shown, recalls);
+            }
+            return shown;
+        });
     }
 
     /** From the folder if it has them. They never change, since the listing's id is their hash. */

@@ -159,12 +159,25 @@ final class Survey {
         }
     }
 
+    /** A whole read by a pushed extract, or else by asking a quorum. */
+    Reading take(Optional<Extracts.Shown> pushed) {
+        last = read(Depth.WHOLE, pushed);
+        return last;
+    }
+
     private Reading read(Depth depth) {
         trader.keys.reload();
+        Optional<Extracts.Shown> shown = info().hasEnded()
+                ? Optional.empty()
+                : new Extracts(trader).read(depth == Depth.TIME ? 0 : Extracts.FEW);
+        return shown.isPresent() && depth == Depth.TIME ? Reading.PARTIAL : read(depth, shown);
+    }
+
+    private Reading read(Depth depth, Optional<Extracts.Shown> shown) {
         Doubt doubt = new Doubt();
         Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads = new HashMap<>();
         try {
-            Reading reading = depth == Depth.TIME ? readTime(doubt) : read(depth, reads, doubt);
+            Reading reading = depth == Depth.TIME ? readTime(doubt) : read(depth, shown, reads, doubt);
             return doubt.failure()
                     .filter(_ -> reading.shortfall().isEmpty())
                     .map(Reading::new)
@@ -185,10 +198,10 @@ final class Survey {
         return refusal.map(Reading::new).orElse(Reading.PARTIAL);
     }
 
-    /** What is known says where to start. The account's answer then says whether there is more to read. */
-    private Reading read(
+    /** What is known says where to start. The account's answer then says whether there is more to read. Returns its refusal. */
+    private Optional<ClusterException> askEach(
             Depth depth, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
-        var _ = startDue(depth, reads);
+        var _ = startDue(depth, Optional.empty(), reads);
         Optional<ClusterException> shortfall = info().hasEnded() ? Optional.empty() : accountRefusal(doubt);
         // They bring the time, which says whether the close has passed.
         reads.values().forEach(Futures::join);
@@ -198,8 +211,14 @@ final class Survey {
         if (shortfall.filter(ClusterException::isRefusal).isPresent() && info().stage() == Stage.OPEN) {
             findBarredKeys();
         }
+        return shortfall;
+    }
+
+    private Reading read(
+            Depth depth, Optional<Extracts.Shown> shown, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
+        Optional<ClusterException> shortfall = shown.isPresent() ? Optional.empty() : askEach(depth, reads, doubt);
         List<AuctionInfo> unseen = new ArrayList<>();
-        for (AuctionInfo listing : startDue(depth, reads)) {
+        for (AuctionInfo listing : startDue(depth, shown, reads)) {
             Optional<ClusterException> failure = Futures.join(Objects.requireNonNull(reads.get(listing)));
             // An earlier listing may be archived, and another auction may take a key that the folder lacks.
             boolean own = listing.id().equals(auction);
@@ -267,7 +286,7 @@ final class Survey {
     }
 
     private List<AuctionInfo> startDue(
-            Depth depth, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+ Depth depth, Optional<Extracts.Shown> shown, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
         Catalogue catalogue = trader.catalogue;
         Stream<AuctionInfo> unsettled = catalogue.admitted().admissions().stream()
                 .map(AccountInfo.Admission::auction)
@@ -279,7 +298,7 @@ final class Survey {
         due.forEach(listing -> reads.computeIfAbsent(
                 listing,
                 _ -> CompletableFuture.supplyAsync(
-                        () -> new ListingRead(trader, listing).read(depth, Progress.NONE),
+                        () -> new ListingRead(trader, listing).read(depth, Progress.NONE, shown),
                         Thread::startVirtualThread)));
         return due;
     }

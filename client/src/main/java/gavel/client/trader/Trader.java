@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.client.read.Watch;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
@@ -116,10 +117,30 @@ public final class Trader {
     private List<AuctionInfo> auctions(Reader reader) {
         List<AuctionInfo> listed = Futures.await(reader.auctions());
         catalogue.hear(listed);
+        letGoOfPast();
+        return listed;
+    }
+
+    /** The same for choosing where to bid. Of those that ended long ago it may give what the folder heard then. */
+    public List<AuctionInfo> auctionsToBidIn() {
+        return new Extracts(this).read(0).isPresent() ? catalogue.all() : auctions();
+    }
+
+    void letGoOfPast() {
         Set<Digest> over = catalogue.over();
         auctions.letGo(over);
         stores.letGo(over);
-        return listed;
+    }
+
+    /**
+     * Has one validator keep the folder, the known auctions and the validators' time current, until the watch is closed. That takes
+     * one request, and each push bears a quorum's signatures.
+     *
+     * @param prompt whether a change is to show within a second, as on a page. Otherwise it shows within 7 s
+     * @param changed runs after each push that may have changed something, on a thread of its own
+     */
+    public Watch watch(boolean prompt, Runnable changed) {
+        return new Watch(client, shard, prompt, new Watching(this, changed)).start();
     }
 
     /** As the folder last heard them. It asks nothing, so it serves in an outage. */

@@ -1,5 +1,6 @@
 package gavel.client.trader;
 
+import gavel.protocol.roll.Cursor;
 import gavel.client.clock.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
@@ -62,6 +63,11 @@ final class Words {
     private final Set<VerifyingKey> keys = new HashSet<>();
     private int unshown;
 
+    /** How far extracts have shown the lanes. It is never stored, so that it cannot outlast an entry that the folder loses. */
+    private Cursor cursor;
+
+    private int recalls;
+
     /** The revision of the book that the last {@link Shortcut} began at, unless something has since turned up that reaches below it. */
     private long horizon;
 
@@ -76,6 +82,7 @@ final class Words {
     Words(Digest auction, int shard) {
         this.auction = auction;
         this.shard = shard;
+        this.cursor = Cursor.start(auction);
     }
 
     Digest auction() {
@@ -160,6 +167,19 @@ final class Words {
         return slots;
     }
 
+    Cursor cursor() {
+        return cursor;
+    }
+
+    /** It has every entry up to {@code shown}, provided that it has lost none of the slots that it had when it began to read them. */
+    void advance(Cursor shown, int recallsBefore) {
+        cursor = recalls == recallsBefore ? cursor.plus(shown) : cursor;
+    }
+
+    int recalls() {
+        return recalls;
+    }
+
     /** Whether a {@link Shortcut} has left out earlier books. */
     boolean lacksPast() {
         return lacksPast;
@@ -206,6 +226,8 @@ final class Words {
         lacksPast = false;
         // A damaged journal may have lost some, and the next read must then find them.
         slots = SlotPrefixes.NONE;
+        cursor = Cursor.start(auction);
+        recalls++;
         Stream.of(all(), sets.staged(), sets.commits())
                 .flatMap(Collection::stream)
                 .forEach(word -> newSlots.add(word.slot));

@@ -1,5 +1,6 @@
 package gavel.core.roll;
 
+import gavel.protocol.roll.RollQuestion;
 import java.util.ArrayList;
 import gavel.protocol.roll.Asker;
 import gavel.protocol.quorum.Certificate;
@@ -53,19 +54,15 @@ final class Roll {
         return statement;
     }
 
-    Extract extract(int asker, long serial, List<Cursor> known, Certificate certificate) {
+    Extract extract(int asker, RollQuestion question, long serial, Certificate certificate) {
         Optional<Own> own = answers.get(asker);
         List<Entries> news = own.map(Own::holdings).orElse(List.of()).stream()
-                .map(holding -> news(holding, Cursor.among(known, holding.cursor().auction())))
+                .map(holding -> question.wants(holding.cursor()) ? news(holding, question.known(holding.cursor().auction())) : Entries.NONE)
                 .toList();
         return new Extract(serial, schedule, own, news, tree.path(asker), certificate);
     }
 
     private Entries news(Own.Holding holding, Cursor known) {
-        if (Extract.isTooMany(holding.cursor().beyond(known))) {
-            return Entries.NONE;
-        }
-
         List<Entries> news = new ArrayList<>();
         for (EntryChain chain : holding.cursor().chains()) {
             int count = known.at(chain).count();

@@ -31,7 +31,7 @@ final class RollCaller {
 
     record Certified(Roll roll, Certificate certificate) {
         Rolls.Proof proof(int asker) {
-            return (serial, known) -> roll.extract(asker, serial, known, certificate);
+            return (question, serial) -> roll.extract(asker, question, serial, certificate);
         }
     }
 

@@ -1,5 +1,6 @@
 package gavel.core.roll;
 
+import gavel.protocol.roll.RollQuestion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import gavel.protocol.roll.Asker;
@@ -51,7 +52,7 @@ public final class Rolls {
     /** An asker's place in a certified roll. */
     public interface Proof {
         /** For any thread but the core's, since it may read the disk. */
-        Extract extract(long serial, List<Cursor> known);
+        Extract extract(RollQuestion question, long serial);
     }
 
     private record Waiter(Asker asker, Consumer<Optional<Proof>> then) {}

@@ -63,7 +63,7 @@ final class RollRoutes {
 
     private static Extract extract(Request request, RollQuestion question, Optional<Rolls.Proof> proof) {
         Extract extract = proof.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll"))
-                .extract(0, question.known());
+                .extract(question, 0);
         if (extract.own().isPresent()) {
             request.onLoop(() -> request.caller().proved(question.signed().orElseThrow().key()));
         }

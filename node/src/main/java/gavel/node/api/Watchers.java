@@ -34,9 +34,9 @@ final class Watchers {
     /** Its fields belong to the pushes' thread. */
     private static final class Watcher {
         final Request request;
-        final RollQuestion question;
-        final boolean prompt;
-        List<Cursor> known;
+        final VerifyingKey key;
+ final boolean prompt;
+ RollQuestion question;
         long serial;
         long askedNs = System.nanoTime();
         long version = -1;
@@ -46,12 +46,8 @@ final class Watchers {
             this.request = request;
             this.question = question;
             this.prompt = prompt;
-            this.known = question.known();
-        }
-
-        VerifyingKey key() {
-            return question.signed().orElseThrow().key();
-        }
+            this.key = question.signed().orElseThrow().key();
+}
     }
 
     private final Backend backend;
@@ -69,15 +65,18 @@ final class Watchers {
 
     /** The methods that are not private are for any thread. */
     void start(Request request, RollQuestion question, boolean prompt, Extract first) {
-        request.on(pushes, () -> {
+ if (first.own().isEmpty()) {
+ request.replyEncoded(request.encode(first));
+ return;
+}
+
+ request.on(pushes, () -> {
             Watcher watcher = new Watcher(request, question, prompt);
             Name name = new Name(request.caller(), question.nonce());
             if (watchers.containsKey(name)) {
                 throw new Problem(Problem.Kind.MALFORMED, "this connection has a watch with that nonce");
             }
-            if (first.own().isPresent()) {
-                add(name, watcher);
-            }
+            add(name, watcher);
             push(watcher, first);
         });
     }
@@ -89,7 +88,7 @@ final class Watchers {
     private void add(Name name, Watcher watcher) {
         watchers.put(name, watcher);
         synchronized (byKey) {
-            List<Watcher> sharing = byKey.computeIfAbsent(watcher.key(), _ -> new ArrayList<>(1));
+            List<Watcher> sharing = byKey.computeIfAbsent(watcher.key, _ -> new ArrayList<>(1));
             sharing.add(watcher);
             if (sharing.size() > MOST_FOR_A_KEY) {
                 sharing.removeFirst().request.replyEmpty();
@@ -104,7 +103,7 @@ final class Watchers {
     private void remove(Name name, Watcher watcher) {
         watchers.remove(name);
         synchronized (byKey) {
-            byKey.computeIfPresent(watcher.key(), (_, sharing) -> sharing.remove(watcher) && sharing.isEmpty() ? null : sharing);
+            byKey.computeIfPresent(watcher.key, (_, sharing) -> sharing.remove(watcher) && sharing.isEmpty() ? null : sharing);
         }
     }
 
@@ -128,7 +127,7 @@ final class Watchers {
         long nowNs = System.nanoTime();
         List<Runnable> asks = new ArrayList<>();
         for (Watcher watcher : watchers.values()) {
-            long version = watcher.prompt ? height + rolls.entriesOf(watcher.key()) : watcher.version;
+            long version = watcher.prompt ? height + rolls.entriesOf(watcher.key) : watcher.version;
             Duration quiet = watcher.prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
             if (!watcher.underWay && (version != watcher.version || nowNs - watcher.askedNs >= quiet.minus(SCAN).toNanos())) {
                 watcher.underWay = true;
@@ -149,13 +148,13 @@ final class Watchers {
             if (proof.isPresent()) {
                 watcher.version = version;
                 watcher.askedNs = askedNs;
-                push(watcher, proof.get().extract(watcher.serial, watcher.known));
+                push(watcher, proof.get().extract(watcher.question, watcher.serial));
             }
         });
     }
 
     private static void push(Watcher watcher, Extract extract) {
-        watcher.known = extract.after(watcher.known);
+        watcher.question = watcher.question.after(extract);
         Request request = watcher.request;
         byte[] encoded = request.encode(extract);
         if (extract.own().isPresent()) {

@@ -11,13 +11,6 @@ public record Cursor(Digest auction, List<EntryChain> chains) {
         return new Cursor(auction, List.of());
     }
 
-    public static Cursor among(List<Cursor> cursors, Digest auction) {
-        return cursors.stream()
-                .filter(cursor -> cursor.auction.equals(auction))
-                .findFirst()
-                .orElseGet(() -> start(auction));
-    }
-
     /** Its own chain of the same key and lane, which may be empty. */
     public EntryChain at(EntryChain other) {
         for (EntryChain chain : chains) {

@@ -17,7 +17,7 @@ import gavel.protocol.quorum.Vote;
  * verifies reflects every receipt and every order that was confirmed before the question, and before {@link #throughNs}.
  *
  * @param own absent if the question named no key, or one that may read no account
- * @param news for each holding, the entries beyond the asker's cursor, or none if they are {@link #isTooMany too many}
+ * @param news for each holding, the entries beyond the asker's cursor, or none if they are more than it {@link RollQuestion#wants wants}
  */
 public record Extract(
         long serial,
@@ -27,29 +27,24 @@ public record Extract(
         MerkleTree.Path path,
         Certificate certificate) {
 
-    /** Such a backlog is left to a search, which can leave out what the asker has sent itself or does not need. */
-    public static boolean isTooMany(long entries) {
-        return entries > Limits.OWN_ENTRIES;
-    }
-
     public List<Own.Holding> holdings() {
         return own.map(Own::holdings).orElse(List.of());
     }
 
-    /**
-     * What the certificate must be for. It is empty if the rest does not answer the question.
-     *
-     * @param known the question's cursors, as earlier extracts for it have moved them
-     */
-    public Optional<Digest> statement(RollQuestion question, List<Cursor> known) {
+    public Optional<Own.Holding> holding(Digest auction) {
+        return holdings().stream().filter(it -> it.cursor().auction().equals(auction)).findFirst();
+    }
+
+    /** What the certificate must be for. It is empty if the rest does not answer the question. */
+    public Optional<Digest> statement(RollQuestion question) {
         List<Own.Holding> holdings = holdings();
         boolean whole = news.size() == holdings.size()
-                && IntStream.range(0, news.size()).allMatch(i -> isWhole(holdings.get(i).cursor(), news.get(i), known));
+                && IntStream.range(0, news.size()).allMatch(i -> isWhole(question, holdings.get(i).cursor(), news.get(i)));
         return whole ? path.root(question.asker(serial).leaf(own)).map(schedule::statement) : Optional.empty();
     }
 
-    public boolean verify(Cluster cluster, int shard, RollQuestion question, List<Cursor> known) {
-        return statement(question, known)
+    public boolean verify(Cluster cluster, int shard, RollQuestion question) {
+        return statement(question)
                 .filter(statement -> Checks.certifies(cluster, shard, statement, certificate))
                 .isPresent();
     }
@@ -59,15 +54,7 @@ public record Extract(
         return certificate.votes().stream().mapToLong(Vote::timeNs).min().orElse(0);
     }
 
-    /** The cursors that the next extract for the same question goes on from. */
-    public List<Cursor> after(List<Cursor> known) {
-        return holdings().stream()
-                .map(holding -> Cursor.among(known, holding.cursor().auction()).plus(holding.cursor()))
-                .toList();
-    }
-
-    private static boolean isWhole(Cursor cursor, Entries news, List<Cursor> known) {
-        Cursor before = Cursor.among(known, cursor.auction());
-        return isTooMany(cursor.beyond(before)) ? news.count() == 0 : cursor.follows(before, news);
+    private static boolean isWhole(RollQuestion question, Cursor cursor, Entries news) {
+        return question.wants(cursor) ? cursor.follows(question.known(cursor.auction()), news) : news.count() == 0;
     }
 }

@@ -1,5 +1,7 @@
 package gavel.protocol.roll;
 
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.api.Limits;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
@@ -14,21 +16,61 @@ import gavel.crypto.sign.VerifyingKey;
  *
  * @param nonce random, and new for each question
  * @param known how far the asker has its entries
+ * @param mostEntries of an auction in which it lacks more, it wants none
  */
-public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> known) {
+public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> known, int mostEntries) {
     private static final Domain SIGNED = new Domain("roll-question");
     private static final Domain SALT = new Domain("roll-salt");
+    private static final int MOST_CHAINS = 512;
 
     /** It names the validator, which therefore cannot pass the question on. */
     public record Signed(VerifyingKey key, Signature signature) {}
 
-    public static RollQuestion anonymous(Digest nonce) {
-        return new RollQuestion(nonce, Optional.empty(), List.of());
+    public RollQuestion {
+        if (known.size() > Ledger.MAX_UNSETTLED
+                || known.stream().anyMatch(cursor -> cursor.chains().size() > MOST_CHAINS)
+                || mostEntries < 0
+                || mostEntries > Limits.OWN_ENTRIES) {
+            throw new IllegalArgumentException("it must have at most %d cursors of %d chains, and ask for at most %d entries"
+                    .formatted(Ledger.MAX_UNSETTLED, MOST_CHAINS, Limits.OWN_ENTRIES));
+        }
     }
 
-    public static RollQuestion sign(Cluster cluster, int validator, Digest nonce, SigningKey key, List<Cursor> known) {
+    public static RollQuestion anonymous(Digest nonce) {
+        return new RollQuestion(nonce, Optional.empty(), List.of(), 0);
+    }
+
+    public static RollQuestion sign(Cluster cluster, int validator, Digest nonce, SigningKey key, List<Cursor> known, int mostEntries) {
         Signature signature = key.sign(SIGNED.hash(cluster.id(), validator, nonce));
-        return new RollQuestion(nonce, Optional.of(new Signed(key.verifyingKey(), signature)), known);
+        return new RollQuestion(nonce, Optional.of(new Signed(key.verifyingKey(), signature)), fitted(known), mostEntries);
+    }
+
+    /** What the next extract for a watch answers. */
+    public RollQuestion after(Extract extract) {
+        List<Cursor> moved = extract.holdings().stream()
+                .map(holding -> known(holding.cursor().auction()).plus(holding.cursor()))
+                .toList();
+        return new RollQuestion(nonce, signed, fitted(moved), mostEntries);
+    }
+
+    public Cursor known(Digest auction) {
+        return known.stream()
+                .filter(cursor -> cursor.auction().equals(auction))
+                .findFirst()
+                .orElseGet(() -> Cursor.start(auction));
+    }
+
+    /** Whether an extract with this cursor has the entries up to it. */
+    public boolean wants(Cursor cursor) {
+        return cursor.beyond(known(cursor.auction())) <= mostEntries;
+    }
+
+    /** A chain that is left out merely comes again. */
+    private static List<Cursor> fitted(List<Cursor> cursors) {
+        return cursors.stream()
+                .limit(Ledger.MAX_UNSETTLED)
+                .map(cursor -> new Cursor(cursor.auction(), cursor.chains().stream().limit(MOST_CHAINS).toList()))
+                .toList();
     }
 
     /** One that names no key needs no signature. */

@@ -1,5 +1,6 @@
 package gavel.protocol.roll;
 
+import java.util.function.Function;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.api.AuctionInfo;
 import gavel.wire.Digest;
@@ -32,6 +33,12 @@ public record Schedule(int first, List<AuctionInfo> auctions, Optional<Digest> s
                         .map(id -> AuctionInfo.of(ledger, id))
                         .toList(),
                 ledger.successor());
+    }
+
+    /** The auction with this id, or else the latest with this name, if it is surely among these. */
+    public Optional<AuctionInfo> find(String nameOrId) {
+        Function<AuctionInfo, String> key = nameOrId.length() == 2 * Digest.SIZE ? it -> it.id().toString() : AuctionInfo::name;
+        return auctions.reversed().stream().filter(it -> key.apply(it).equals(nameOrId)).findFirst();
     }
 
     /** What the validators vote for, given the root of the askers' leaves. */

@@ -1,0 +1,55 @@
+package gavel.client.trader;
+
+import gavel.protocol.api.AccountInfo;
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.Extract;
+import gavel.client.Futures;
+import java.util.List;
+import java.util.Optional;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.RollQuestion;
+import gavel.client.read.RollReader;
+
+/** Gets the account's {@link Extract}s, and takes the auctions and the admissions from them. Thread-safe. */
+record Extracts(Trader trader) {
+    /** In an answer that somebody waits for. A folder that may lack more leaves it to a search, which sends only what it does lack. */
+    static final int FEW = 1_024;
+
+    /**
+     * One that has verified, and shows the account.
+     *
+     * @param question has the cursors that its entries follow
+     * @param isPushed whether it came unasked
+     */
+    record Shown(Extract extract, RollQuestion question, boolean isPushed) {}
+
+    /** One that was signed after this call, unless none comes soon or the likeliest key may not read. */
+    Optional<Shown> read(int mostEntries) {
+        return Futures.join(trader.client.rolls().read(holder(mostEntries)))
+                .filter(answer -> hear(answer.extract()))
+                .map(answer -> new Shown(answer.extract(), answer.question(), false));
+    }
+
+    RollReader.Holder holder(int mostEntries) {
+        List<Cursor> known = mostEntries == 0
+                ? List.of()
+                : trader.catalogue.admitted().admissions().stream()
+                        .map(AccountInfo.Admission::auction)
+                        .map(id -> trader.stores.look(() -> trader.stores.of(id).words().cursor()))
+                        .toList();
+        return new RollReader.Holder(trader.name(), trader.keys.likeliest(), known, mostEntries);
+    }
+
+    /** Says whether it shows the account, and the catalogue now has every auction. */
+    boolean hear(Extract extract) {
+        Optional<AccountInfo> account = extract.own()
+                .map(Own::account)
+                .filter(info -> info.balance().account().equals(trader.name()));
+        if (account.isEmpty() || !trader.catalogue.hear(extract.schedule())) {
+            return false;
+        }
+        trader.catalogue.hear(account.get());
+        trader.letGoOfPast();
+        return true;
+    }
+}
