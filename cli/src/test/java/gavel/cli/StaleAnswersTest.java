@@ -359,6 +359,10 @@ class StaleAnswersTest {
         if (path.equals(Urls.ORDERS)) {
             remembered = Optional.empty();
         }
+        if (path.equals(Urls.ROLL) && (stale || remembered.isPresent())) {
+            request.fail(503, "no quorum has signed its roll", new byte[0]);
+            return false;
+        }
         Optional<Object> old = remembered
                 .filter(auction -> path.equals(Urls.AUCTIONS) || path.equals(Urls.auction(auction.name())))
                 .map(auction -> path.equals(Urls.AUCTIONS)

@@ -91,6 +91,10 @@ final class Weather implements SocketWatcher {
     private static final Pattern READ = Pattern.compile("/v1/auctions/(\\w+)/account-entries.*");
     private static final int LIAR = 1;
 
+    /** A roll gives the auctions, the time and the entries at once, so it would get round any of these. */
+    private static final Set<Fault> SPOILING_ROLLS = Set.of(Fault.STALE, Fault.BRIEF, Fault.UNREAD, Fault.UNLISTED, Fault.LOST_READ, Fault.LATE_READ,
+            Fault.NO_READ_BACK, Fault.HALF_READ, Fault.FEW_CONFIRM, Fault.LIAR_AHEAD, Fault.LIAR_BEHIND);
+
     /** How often a validator has been asked for receipts. */
     final AtomicInteger lookUps = new AtomicInteger();
 
@@ -158,6 +162,10 @@ final class Weather implements SocketWatcher {
         boolean early = faults.contains(Fault.LIAR_AHEAD);
         if (validator == LIAR && read.matches() && (early || faults.contains(Fault.LIAR_BEHIND))) {
             lie(Digest.fromHex(read.group(1)), now().plus(Duration.ofDays(early ? 365 : -365)), request);
+            return false;
+        }
+        if (address.startsWith(Urls.ROLL) && !Collections.disjoint(faults, SPOILING_ROLLS)) {
+            fail(request);
             return false;
         }
         if (faults.contains(Fault.STALE)) {

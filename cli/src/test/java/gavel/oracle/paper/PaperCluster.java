@@ -1,5 +1,11 @@
 package gavel.oracle.paper;
 
+import gavel.protocol.bid.Entries;
+import gavel.protocol.roll.Extract;
+import gavel.wire.MerkleTree;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
 import gavel.client.exchange.Imports;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.VerifyingKey;
@@ -103,7 +109,7 @@ final class PaperCluster {
     Reply answer(Asked asked) {
         long now = nowNs.getAsLong();
         return switch (asked.route()) {
-            case "", "connection" -> new Reply(204, new byte[0], false);
+            case "", "connection", "unwatch" -> new Reply(204, new byte[0], false);
             case "status" ->
                 ok(new Status(cluster.id(), asked.validator(), 0, now, true, List.of(1, 2, 3), 1, ledger.height()));
             case "successor" -> ok(new Replies.Successor(Optional.empty(), Optional.empty()));
@@ -126,6 +132,7 @@ final class PaperCluster {
                         account -> lanes.get(asked.auction())
                                 .list(question.body(), ledger.keys(account, asked.auction()), now));
             }
+            case "roll", "watch" -> ok(extract(Wire.decode(RollQuestion.class, asked.body()), now));
             case "lots" -> ok(results.get(Integer.parseInt(asked.path().getLast())));
             case "fates" ->
                 ok(new Replies.Fates(asked.slots().stream()
@@ -133,6 +140,21 @@ final class PaperCluster {
                         .toList()));
             default -> throw new UnsupportedOperationException("paper validators do not answer " + asked.path());
         };
+    }
+
+    private Extract extract(RollQuestion question, long now) {
+        Optional<Own> own = question.signed()
+                .flatMap(signed -> Own.of(cluster, 0, ledger, signed.key()))
+                .map(bare -> bare.with(holding -> lanes.get(holding.cursor().auction()).chains(holding.keys())));
+        List<Entries> news = own.stream()
+                .flatMap(it -> it.holdings().stream())
+                .map(holding -> question.wants(holding.cursor())
+                        ? lanes.get(holding.cursor().auction()).beyond(question.known(holding.cursor().auction()), holding)
+                        : Entries.NONE)
+                .toList();
+        Schedule schedule = Schedule.of(ledger);
+        MerkleTree tree = MerkleTree.of(List.of(question.asker(0).leaf(own)));
+        return new Extract(0, schedule, own, news, tree.path(0), SIGNERS.certify(schedule.statement(tree.root()), now));
     }
 
     private PaperLane latest() {

@@ -1,5 +1,9 @@
 package gavel.oracle.paper;
 
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.EntryChain;
+import gavel.protocol.roll.Own;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.oracle.history.Shown;
 import gavel.oracle.play.Ground;
 import gavel.protocol.api.Answers;
@@ -88,6 +92,28 @@ final class PaperLane {
                 .toList());
         return new Replies.OwnEntries(
                 nowNs, true, keys, groups.isEmpty() ? all.sums(question.salt()) : new byte[0], news, false);
+    }
+
+    List<EntryChain> chains(AuctionKeys keys) {
+        List<EntryChain> chains = new ArrayList<>();
+        for (VerifyingKey key : keys.all()) {
+            Digest head = Digest.ZERO;
+            for (Entries entry : under(key)) {
+                head = EntryChain.link(head, entry, 0);
+            }
+            chains.add(new EntryChain(chains.size(), LANE, under(key).size(), head));
+        }
+        return chains;
+    }
+
+    Entries beyond(Cursor known, Own.Holding holding) {
+        return Entries.concat(holding.cursor().chains().stream()
+                .flatMap(chain -> under(holding.keys().all().get(chain.key())).stream().skip(known.at(chain).count()))
+                .toList());
+    }
+
+    private List<Entries> under(VerifyingKey key) {
+        return batches.keySet().stream().map(this::entry).filter(entry -> entry.key(0).equals(key)).toList();
     }
 
     /** The bids that would compete if the auction closed now. */

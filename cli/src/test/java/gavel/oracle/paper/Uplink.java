@@ -1,5 +1,7 @@
 package gavel.oracle.paper;
 
+import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Wire;
 import gavel.client.net.Frames;
 import gavel.client.net.Reply;
 import gavel.oracle.history.Fault;
@@ -95,7 +97,9 @@ final class Uplink {
             var _ = cluster.answer(asked);
             fault = Fault.OUTAGE;
         }
-        boolean reads = asked.route().equals("account-entries");
+        boolean rolls = asked.route().equals("roll");
+        boolean reads = asked.route().equals("account-entries")
+                || (rolls && Wire.decode(RollQuestion.class, asked.body()).mostEntries() > 0);
         if (fault == Fault.STALLED
                 || fault == Fault.ASLEEP
                 || (fault == Fault.STALLED_ENTRIES && entries.count() > 0)) {
@@ -103,7 +107,7 @@ final class Uplink {
         } else if (fault == Fault.OUTAGE
                 || fault == Fault.BRIEF_OUTAGE
                 || (reads && !fault.showsBids())
-                || (asked.route().equals("status") && !fault.tellsTheTime())) {
+                || ((rolls || asked.route().equals("status")) && !fault.tellsTheTime())) {
             back.accept(FAILURE);
         } else if (entries.count() > 0
                 && (fault == Fault.HELD || (fault == Fault.HELD_COMMIT && entries.isCommit(0)))) {

@@ -102,15 +102,24 @@ public final class Link {
 
     /**
      * Asks on this connection alone, for a caller that must know of each copy that may have arrived. No callback runs
-     * before this has returned. Only entries get a notice.
+     * before this has returned. 
      */
     public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
         add(new Request(call, false, begin(call), onNotice, onReply, onFailure));
     }
 
+    /** The same for a call that may get a notice. */
+    public CompletableFuture<Reply> call(Call call, Runnable onNotice) {
+        return call(call, true, onNotice);
+    }
+
     CompletableFuture<Reply> call(Call call, boolean repeatable) {
+        return call(call, repeatable, () -> {});
+    }
+
+    private CompletableFuture<Reply> call(Call call, boolean repeatable, Runnable onNotice) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        add(new Request(call, repeatable, begin(call), () -> {}, reply::complete, reply::completeExceptionally));
+        add(new Request(call, repeatable, begin(call), onNotice, reply::complete, reply::completeExceptionally));
         return reply;
     }
 

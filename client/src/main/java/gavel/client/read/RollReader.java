@@ -119,6 +119,7 @@ public final class RollReader {
         private List<Integer> order = List.of();
         private int asked;
         private int failed;
+private boolean noticed;
         private Timer timer = Timer.NONE;
 
         Asking(int shard, Optional<Holder> holder) {
@@ -155,9 +156,9 @@ public final class RollReader {
             timer = links.loop().after(PATIENCE.toNanos(), this::widenUnlessArriving);
         }
 
-        /** On a slow line more copies would only share it. */
+        /** If the cluster or the line is slow, more questions would only slow it further. A liar gains a second by saying so. */
         private void widenUnlessArriving() {
-            if (links.isReceivingFromAny(order.subList(0, asked))) {
+            if (noticed || links.isReceivingFromAny(order.subList(0, asked))) {
                 timer = links.loop().after(3 * PATIENCE.toNanos(), this::widen);
             } else {
                 widen();
@@ -168,7 +169,7 @@ public final class RollReader {
             Moment began = Moment.now();
             RollQuestion question = question(validator, holder);
             var _ = links.to(validator)
-                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)))
+                    .call(Call.post(Urls.withEdition(Urls.ROLL), Wire.encode(question)), () -> noticed = true)
                     .thenComposeAsync(reply -> {
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {

@@ -32,8 +32,8 @@ final class RollSigner {
     /** What a message costs beside its askers, in askers. */
     private static final int ASKERS_PER_MESSAGE = 50;
 
-    /** Each caller may have it work out 20,000 askers a second, which take a few hundredths of a core. */
-    private static final long ASKER_NS = 50_000;
+    /** What a caller may have it work out in the life of a call. That takes a few hundredths of a core. */
+    private static final long MOST_ASKERS_AHEAD = 40_000;
 
     private final class Call {
         final int caller;
@@ -176,7 +176,7 @@ final class RollSigner {
         if (aheadNs > Timer.ROLL_LIFE.ns()) {
             return false;
         }
-        paidNs.put(caller, nowNs + aheadNs + (askers + ASKERS_PER_MESSAGE) * ASKER_NS);
+        paidNs.put(caller, nowNs + aheadNs + (askers + ASKERS_PER_MESSAGE) * Timer.ROLL_LIFE.ns() / MOST_ASKERS_AHEAD);
         return true;
     }
 }

@@ -16,6 +16,9 @@ final class RollRoutes {
     /** A cursor for every lane of every unsettled auction. */
     private static final int MOST_BYTES = 256 << 10;
 
+    /** A client that has heard nothing for a little longer asks another validator too. */
+    private static final int NOTICE_MS = 120;
+
     private final Backend backend;
     private final Bodies bodies = new Bodies(MOST_BYTES, "a question has at most " + MOST_BYTES + " bytes", 8 << 20);
     private final FairQueue extracts;
@@ -45,6 +48,7 @@ final class RollRoutes {
 
     private void answer(Request request, BiConsumer<RollQuestion, Extract> then) {
         request.requireEdition();
+        Runnable cancelNotice = request.after(NOTICE_MS, request.incoming()::notice);
         bodies.read(
                 request,
                 body -> backend.checkSignature(request, () -> {
@@ -54,7 +58,10 @@ final class RollRoutes {
                     }
                     Asker asker = question.asker(0);
                     Consumer<Optional<Rolls.Proof>> reply =
-                            proof -> request.on(extracts, () -> then.accept(question, extract(request, question, proof)));
+                            proof -> request.on(extracts, () -> {
+cancelNotice.run();
+then.accept(question, extract(request, question, proof));
+});
                     backend.onCore(
                             request,
                             () -> Backend.change(() -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import gavel.protocol.roll.RollQuestion;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -270,7 +271,10 @@ class ApiTest {
                 "order",
                 Wire.encode(order),
                 "ownEntries",
-                Wire.encode(EntryQuestion.sign(cluster, auction, ANNA, question)));
+                Wire.encode(EntryQuestion.sign(cluster, auction, ANNA, question)),
+"roll", Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
+"watch", Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
+"unwatch", Digest.ZERO.bytes());
         Map<String, Object> values = new HashMap<>(Map.of(
                 "auction",
                 auction,
