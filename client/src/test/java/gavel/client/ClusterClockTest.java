@@ -40,7 +40,7 @@ class ClusterClockTest extends OnScriptedCluster {
         servers.script = asked::complete;
         read(9_000, 0, 10);
         client.clock().checkedNs().join();
-        assertThat(Futures.await(asked).path()).isEqualTo(Urls.STATUS);
+        assertThat(Futures.await(asked).path()).isEqualTo(Urls.ROLL);
     }
 
     /** Returns the time that is known to have passed when the answers come. */

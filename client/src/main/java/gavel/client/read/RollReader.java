@@ -35,7 +35,7 @@ public final class RollReader {
     /** A handshake and two rounds of a roll call, with room to spare. After each such wait it has asked twice as many. */
     private static final Duration PATIENCE = Duration.ofMillis(250);
 
-    private static final Duration LONGEST = Duration.ofMillis(2_500);
+    private static final Duration LONGEST = Duration.ofSeconds(3);
 
     /** After a failure it asks nobody for so long, or every read in an outage would wait twice. */
     private static final Duration REST = Duration.ofSeconds(5);

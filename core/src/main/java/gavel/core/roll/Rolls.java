@@ -36,15 +36,15 @@ public final class Rolls {
     /** Whom a call is for. Watchers are often bidding, and would cost those who wait a second round. */
     public enum Kind {
         /** Its salt shows that the roll is fresh. */
-        QUESTION(Timer.ROLL_PERIOD, RollMessage.MOST_ASKERS / 4),
+        QUESTION(Timer.ROLL_PERIOD.ns(), RollMessage.MOST_ASKERS / 4),
         /** Only the signers' times show that. */
-        PUSH(Timer.ROLL_PUSH_PERIOD, RollMessage.MOST_ASKERS);
+        PUSH(Timer.ROLL_PUSH_PERIOD.ns(), RollMessage.MOST_ASKERS);
 
-        private final Timer period;
+        private final long periodNs;
         private final int mostAskers;
 
-        Kind(Timer period, int mostAskers) {
-            this.period = period;
+        Kind(long periodNs, int mostAskers) {
+            this.periodNs = periodNs;
             this.mostAskers = mostAskers;
         }
     }
@@ -136,9 +136,9 @@ public final class Rolls {
 
     private void call(Gathering gathering) {
         Kind kind = gathering.kind;
-        long periodNs = kind.period.ns() * (self.strain().isHigh() ? STRAINED : 1);
+        long periodNs = kind.periodNs * (self.strain().isHigh() ? STRAINED : 1);
         long nowNs = self.host().monotonicNs();
-        gathering.nextNs = nowNs + Math.max(gathering.nextNs - nowNs, -BURST * kind.period.ns()) + periodNs;
+        gathering.nextNs = nowNs + Math.max(gathering.nextNs - nowNs, -BURST * kind.periodNs) + periodNs;
 
         List<Waiter> waiters = new ArrayList<>();
         for (Deque<Waiter> queue : List.of(gathering.accounts, gathering.strangers)) {

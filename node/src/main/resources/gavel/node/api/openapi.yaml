@@ -1188,6 +1188,12 @@ components:
         view: {type: integer, format: int64}
         header: {$ref: "#/components/schemas/BlockHeader"}
         certificate: {$ref: "#/components/schemas/Certificate"}
+    Cursor:
+      type: object
+      required: [auction, chains]
+      properties:
+        auction: {$ref: "#/components/schemas/Digest"}
+        chains: {type: array, items: {$ref: "#/components/schemas/EntryChain"}}
     Cut:
       type: object
       required: [points]
@@ -1249,12 +1255,30 @@ components:
       required: [bytes]
       properties:
         bytes: {type: string, contentEncoding: base16}
+    EntryChain:
+      type: object
+      required: [key, lane, count, head]
+      properties:
+        key: {type: integer}
+        lane: {$ref: "#/components/schemas/LaneId"}
+        count: {type: integer}
+        head: {$ref: "#/components/schemas/Digest"}
     Exclusion:
       type: object
       required: [path, endorsements]
       properties:
         path: {$ref: "#/components/schemas/MerkleTree.Path"}
         endorsements: {type: array, items: {$ref: "#/components/schemas/Endorsement"}}
+    Extract:
+      type: object
+      required: [serial, schedule, news, path, certificate]
+      properties:
+        serial: {type: integer, format: int64}
+        schedule: {$ref: "#/components/schemas/Schedule"}
+        own: {$ref: "#/components/schemas/Own"}
+        news: {type: array, items: {$ref: "#/components/schemas/Entries"}}
+        path: {$ref: "#/components/schemas/MerkleTree.Path"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
     Form:
       type: string
       enum: [blinded, plain]
@@ -1720,6 +1744,18 @@ components:
       required: [type]
       properties:
         type: {type: string, enum: [repeated]}
+    Own:
+      type: object
+      required: [account, holdings]
+      properties:
+        account: {$ref: "#/components/schemas/AccountInfo"}
+        holdings: {type: array, items: {$ref: "#/components/schemas/Own.Holding"}}
+    Own.Holding:
+      type: object
+      required: [keys, cursor]
+      properties:
+        keys: {$ref: "#/components/schemas/AuctionKeys"}
+        cursor: {$ref: "#/components/schemas/Cursor"}
     Page:
       type: object
       required: [shard, lot, number, lotRows, rows]
@@ -2099,6 +2135,13 @@ components:
         certificate: {$ref: "#/components/schemas/Certificate"}
     Scalar:
       {type: string, pattern: '^[0-9a-f]{64}$'}
+    Schedule:
+      type: object
+      required: [first, auctions]
+      properties:
+        first: {type: integer}
+        auctions: {type: array, items: {$ref: "#/components/schemas/AuctionInfo"}}
+        successor: {$ref: "#/components/schemas/Digest"}
     SealedScalar:
       type: object
       required: [challenge, copies, shown]
