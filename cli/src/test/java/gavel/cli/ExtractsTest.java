@@ -1,0 +1,130 @@
+package gavel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.trader.Slip;
+import gavel.client.trader.AccountFolder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import gavel.client.trader.Bids;
+import java.util.function.BooleanSupplier;
+import java.time.temporal.ChronoUnit;
+import gavel.client.trader.Consent;
+import java.time.Duration;
+import gavel.client.Futures;
+import java.time.Instant;
+import java.util.stream.IntStream;
+import java.util.List;
+import gavel.protocol.Money;
+import java.util.Optional;
+import gavel.client.trader.Outcome;
+import gavel.client.trader.OwnBid;
+import java.nio.file.Path;
+import gavel.client.trader.Progress;
+import java.util.concurrent.Semaphore;
+import gavel.protocol.ledger.Stage;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Timeout;
+import gavel.client.clock.Times;
+import gavel.client.trader.Trader;
+import gavel.client.read.Watch;
+import gavel.client.trader.Wish;
+
+/** What a trader asks of real validators once one's extract takes the place of a quorum's answers. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ExtractsTest {
+    private final Semaphore changes = new Semaphore(0);
+    private Venue venue;
+    private Player player;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws Exception {
+        venue = new Venue(folder);
+        Instant close = Instant.now().plus(Duration.ofHours(1)).truncatedTo(ChronoUnit.SECONDS);
+        player = new Player(venue, "hydro", 10_000, close);
+        assertThat(player.run(player.home, "bid place north 20").exit()).isZero();
+    }
+
+    @AfterEach
+    void stop() {
+        venue.close();
+    }
+
+    @Test
+    void aColdCommandAsksOnlyForExtracts() {
+        venue.weather.asked.clear();
+        assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
+
+        assertThat(asked()).containsOnly("roll", "entries");
+        assertThat(player.charged()).containsExactlyInAnyOrder("north 20", "south 30");
+    }
+
+    @Test
+    void aFolderThatLacksMoreThanAnExtractHasFindsItAllAndThenGoesByExtracts() throws Exception {
+        Bids main = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        List<Wish> rows = IntStream.range(0, 1_500)
+                .mapToObj(i -> Wish.of("east", new Money(100), Optional.of(new Money(300)), "").onLine("" + (i + 1)))
+                .toList();
+        Futures.join(main.putBook(rows, Consent.of(Slip.Kind.values())));
+        Bids standby = new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
+        assertThat(standby.refresh(Progress.NONE)).hasSize(1 + rows.size());
+
+        venue.weather.asked.clear();
+        assertThat(standby.refresh(Progress.NONE)).hasSize(1 + rows.size());
+        assertThat(asked()).containsOnly("roll");
+    }
+
+    @Test
+    void aWatchShowsAnotherMachinesBidAndACancellationForOneRequest() throws Exception {
+        Trader standby = new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home)));
+        Bids bids = standby.bids(player.auction());
+        venue.weather.asked.clear();
+        try (Watch watch = standby.watch(true, changes::release)) {
+            await(() -> bids.stored().size() == 1);
+
+            assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
+            long placedNs = Times.nowNs();
+            await(() -> bids.stored().size() == 2);
+            while (watch.throughNs().orElse(0) < placedNs) {
+                Thread.sleep(50);
+            }
+            assertThat(bids.storedStatement().conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);
+
+            venue.ok("exchange", "cancel", player.auction().name(), "--reason", "storm");
+            await(() -> standby.knownAuctions().getLast().stage() == Stage.CANCELLED);
+            assertThat(asked()).containsOnlyOnce("watch").doesNotContain("account-entries");
+        }
+    }
+
+    @Test
+    void aThiefSeesNothingAfterTheRevocation() throws Exception {
+        Trader thief = new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home)));
+        Bids bids = thief.bids(player.auction());
+        try (Watch _ = thief.watch(true, changes::release)) {
+            await(() -> bids.stored().size() == 1);
+
+            String key = Venue.json(venue.ok("account", "new-key", "--account", player.home, "--json")).get("key").asText();
+            venue.ok("exchange", "change-key", player.name, key, "--revoke");
+            assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
+
+            await(() -> bids.storedStatement().caveats().doubt().orElse("").contains("revoked"));
+            assertThat(bids.stored()).extracting(OwnBid::lot).containsExactly("north");
+        }
+    }
+
+    private void await(BooleanSupplier condition) throws InterruptedException {
+        do {
+            assertThat(changes.tryAcquire(30, TimeUnit.SECONDS)).as("a change").isTrue();
+        } while (!condition.getAsBoolean());
+    }
+
+    /** The last word of each request's path, but for the proofs of connections. */
+    private List<String> asked() {
+        return venue.weather.asked.stream()
+                .map(path -> path.replaceFirst("[?].*", "").replaceFirst(".*/", ""))
+                .filter(word -> !word.equals("connection"))
+                .toList();
+    }
+}
