@@ -1,5 +1,6 @@
 package gavel.sim;
 
+import java.util.function.LongConsumer;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -34,6 +35,7 @@ final class Fleet implements Machine.Operator {
     private final Cabal cabal;
     private final RollAccomplices accomplices;
     private final Witness witness;
+    private LongConsumer onHeight = _ -> {};
     private final Agenda agenda;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<Machine, Liar> liars = new HashMap<>();
@@ -64,6 +66,11 @@ final class Fleet implements Machine.Operator {
                 }
             }
         }
+    }
+
+    /** It hears an honest ledger's height after each of its events. */
+    void followHeights(LongConsumer listener) {
+        onHeight = listener;
     }
 
     List<Machine> all() {
@@ -131,6 +138,9 @@ final class Fleet implements Machine.Operator {
     @Override
     public void inspect(Machine machine, Validator validator) {
         witness.inspect(machine, validator);
+        if (witness.isHonest(machine)) {
+ onHeight.accept(validator.log().ledger().height());
+}
         Optional<Validator> refilled = Optional.of(validator);
         if (!unrefilled.isEmpty()
                 && validator.self().active()

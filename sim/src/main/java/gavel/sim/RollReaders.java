@@ -3,6 +3,8 @@ package gavel.sim;
 import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
 
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.roll.Schedule;
 import gavel.protocol.api.Limits;
 import gavel.sim.world.Agenda;
 import gavel.protocol.Cluster;
@@ -44,6 +46,8 @@ final class RollReaders {
     private final Agenda agenda;
     private final Dice dice;
     private final Map<VerifyingKey, Folder> folders = new HashMap<>();
+    private List<Trader> traders = List.of();
+    private long highest;
     private int answered;
 
     RollReaders(Cluster cluster, Fleet fleet, Witness witness, Agenda agenda, Dice dice) {
@@ -60,18 +64,31 @@ final class RollReaders {
     }
 
     /** Has all these ask one validator at a few moments, most of them while the last bids arrive. */
-    void plan(List<Trader> traders, long closeNs, int moments) {
+    void plan(List<Trader> all, long closeNs, int moments) {
+        traders = all;
         for (int left = moments; left > 0; left--) {
             long atNs = closeNs + (dice.chance(0.7) ? -dice.spanNs(10, 3000) : dice.spanNs(1, 3000));
-            agenda.at(Math.max(agenda.nowNs(), atNs), () -> {
-                int shard = dice.pick(traders).shard();
-                Machine machine = dice.pick(fleet.inShard(shard));
-                Rolls.Kind kind = dice.pick(List.of(Rolls.Kind.values()));
-                traders.stream()
-                        .filter(trader -> trader.shard() == shard)
-                        .forEach(trader -> ask(machine, kind, trader, dice.chance(0.8) ? trader.key() : trader.nextKey()));
-            });
+            agenda.at(Math.max(agenda.nowNs(), atNs), this::askOne);
         }
+    }
+
+    /** Asks just as the first process has applied a block, which most have yet to commit. */
+    void onBlock(long height) {
+        if (height > highest) {
+            highest = height;
+            if (!traders.isEmpty() && dice.chance(0.3)) {
+                agenda.after(0, this::askOne);
+            }
+        }
+    }
+
+    private void askOne() {
+        int shard = dice.pick(traders).shard();
+        Machine machine = dice.pick(fleet.inShard(shard));
+        Rolls.Kind kind = dice.pick(List.of(Rolls.Kind.values()));
+        traders.stream()
+                .filter(trader -> trader.shard() == shard)
+                .forEach(trader -> ask(machine, kind, trader, dice.chance(0.8) ? trader.key() : trader.nextKey()));
     }
 
     void ask(Machine machine, Rolls.Kind kind, Trader trader, SigningKey key) {
@@ -93,7 +110,7 @@ final class RollReaders {
                         take(folder, extract, question);
                         watch.require(extract, folder.shown);
                         EXTRACTS_ARE_CURRENT.require(
-                                doctored(extract).noneMatch(believed), () -> "an extract verifies with other entries");
+                                doctored(extract).noneMatch(believed), () -> "a doctored extract verifies");
                     } else {
                         ANSWERS_VERIFY.require(!witness.isHonest(machine), () -> machine + " gave a false extract");
                     }
@@ -107,8 +124,22 @@ final class RollReaders {
         folder.cursors = dice.nextBoolean() ? question.after(extract).known() : List.of();
     }
 
-    /** What a liar could make of it: the last entry is left out, or another stands in its place. */
     private static Stream<Extract> doctored(Extract extract) {
+        return Stream.concat(withOtherEntries(extract), withoutWithdrawals(extract));
+    }
+
+    private static Stream<Extract> withoutWithdrawals(Extract extract) {
+        Schedule schedule = extract.schedule();
+        List<AuctionInfo> earlier = schedule.auctions().stream()
+                .map(it -> new AuctionInfo(it.id(), it.name(), it.closeNs(), it.lots(), it.stage(), it.reason()).under(it.rules()))
+                .toList();
+        return Stream.of(new Schedule(schedule.first(), earlier, schedule.successor()))
+                .filter(other -> !other.equals(schedule))
+                .map(other -> new Extract(extract.serial(), other, extract.own(), extract.news(), extract.path(), extract.certificate()));
+    }
+
+    /** The last is left out, or another stands in its place. */
+    private static Stream<Extract> withOtherEntries(Extract extract) {
         if (extract.news().isEmpty() || extract.news().getFirst().count() < 2) {
             return Stream.empty();
         }

@@ -95,6 +95,7 @@ public final class Simulation {
         market = new Market(keys.cluster(), new Capacity(seed), dice.fork());
         exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
         rollReaders = new RollReaders(keys.cluster(), fleet, witness, agenda, root.fork());
+        fleet.followHeights(rollReaders::onBlock);
     }
 
     public static Report run(long seed) {

@@ -7,6 +7,7 @@ import static gavel.sim.check.Invariant.BARS_ARE_NOT_BACKDATED;
 import static gavel.sim.check.Invariant.BARS_COME_BEFORE_CUTS;
 import static gavel.sim.check.Invariant.CERTIFIED_STAYS_STORED;
 import static gavel.sim.check.Invariant.CONFIRMED_VALUES_HOLD;
+import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
 import static gavel.sim.check.Invariant.LANES_GROW_ONLY_BY_BIDS;
 import static gavel.sim.check.Invariant.LATE_ACKS_FOLLOW_THE_CUT;
 import static gavel.sim.check.Invariant.LINKS_LEAD_INTO_THE_CUT;
@@ -28,6 +29,13 @@ import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
 
+import java.util.ArrayList;
+import gavel.protocol.lane.BatchId;
+import gavel.protocol.opening.Chunk;
+import java.util.Comparator;
+import gavel.core.lane.Held;
+import gavel.core.lane.Lane;
+import gavel.core.message.LaneMessage;
 import gavel.sim.PatchedBuild.Patch;
 import gavel.sim.check.Violation;
 import java.util.List;
@@ -76,6 +84,23 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                             "if (false) {")
                     .in("sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
+            bug("a roll that counts only as far as its caller says", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
+                    .in("core.roll.RollSigner", "heights.merge(lane, tip, Math::max)", "heights.merge(lane, 0, Math::max)"),
+            bug("a roll from before the block that its signers are locked on", EXTRACTS_ARE_CURRENT + ": an extract (has|lacks)")
+                    .in("core.roll.RollSigner", "call.block = log.promisedHeight();", "call.block = 0;"),
+            bug("a push that is dated by its latest signer", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
+                    .on("; liars")
+                    .in("protocol.roll.Extract", ".min()", ".max()"),
+            bug("a vote for a roll that is dated when it is signed", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
+                    .in("core.roll.RollSigner", "vote(roll, call.wallNs, boots)", "vote(roll, self.host().wallNs(), boots)"),
+            bug("a roll that does not depend on the question", EXTRACTS_ARE_CURRENT + ": an old extract")
+                    .in("protocol.roll.RollQuestion", "SALT.hash(nonce, serial)", "SALT.hash(serial)"),
+            bug("a roll that does not cover the auctions", EXTRACTS_ARE_CURRENT)
+                    .in("protocol.roll.Schedule", "ROLL.hash(this, root)", "ROLL.hash(root)"),
+            bug("an extract whose entries are only counted", EXTRACTS_ARE_CURRENT + ": a doctored")
+                    .in("protocol.roll.Cursor", "!head.equals(chain.head())", "head == null"),
+            bug("a roll that shows a revoked key its account", EXTRACTS_ARE_CURRENT + ": a revoked")
+                    .in("protocol.roll.Own", "KeyRights.objection(ledger, account, key).isEmpty()", "true"),
             bug("a closed auction's accounts lack a latecomer", NOTHING_THROWS)
                     .in(
                             "protocol.ledger.Bidders",
