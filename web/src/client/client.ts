@@ -9,9 +9,10 @@ import { commitOf, type Entry, headerOf, NO_MARK } from "./entry.ts";
 import type { HandoverProof } from "./handover.ts";
 import { ownLines } from "./own-lines.ts";
 import { AuctionInfo, type Listing, type LotResult } from "./records.ts";
+import { auctionIn, type Extract, holdingIn, newQuestion } from "./roll.ts";
 import { Rota } from "./rota.ts";
 import { dateChecks, type Sealer } from "./sealer.ts";
-import { holdingAt, ofQuorum, unite } from "./search.ts";
+import { holdingAt, ofQuorum, sift, unite } from "./search.ts";
 import type { SealedSet } from "./sets.ts";
 import { type Receipts, readRecent, type Source, withRanks } from "./skipping.ts";
 import type { OwnLine } from "./states.ts";
@@ -22,12 +23,17 @@ import type { RevealedRow } from "./verify.ts";
 /** How long a read waits before more validators are asked as well. */
 const PATIENCE_MS = 300;
 const POLL_MS = 4_000;
+/** With no extract by then, it asks a quorum itself. */
+const EXTRACT_MS = 3_000;
 /** From so long after the close, a reader waits on more validators than may fail. */
 const RESULT_IS_LATE_MS = 12_000;
 /** Few enough that a burst spreads over several batches, and that one question can ask for all their receipts. */
 const REQUEST_ENTRIES = 256;
 /** One page of an account's entries. With more, it is worth looking for books to skip. */
 const FEW_ENTRIES = 4_096;
+
+const samplesOf = ({ certificate }: Extract) =>
+  certificate.cohorts.flatMap(({ signers }) => signers.map(({ timeNs }) => sampleOf(timeNs)));
 
 /** Uses a whole cluster, and trusts no single validator. */
 export class Client {
@@ -51,13 +57,47 @@ export class Client {
       (member) => new Validator(cluster, connect(member), undefined, this.downloads),
     );
     this.rota = new Rota(this.validators);
-    this.time = new Clock(cluster.overlap, () =>
-      ofQuorum(cluster, this.rota.validators, async (validator) => sampleOf((await validator.status(0)).clockNs)),
-    );
+    this.time = new Clock(cluster.overlap, async () => {
+      const extract = await this.extract();
+      return extract
+        ? samplesOf(extract)
+        : ofQuorum(cluster, this.rota.validators, async (validator) => sampleOf((await validator.status(0)).clockNs));
+    });
   }
 
-  /** The auction with this id, or the latest with this name, by the word of 2q - n validators that hear a quorum. */
+  /** The auction with this id, or the latest with this name, by an extract or the word of 2q - n validators that hear a quorum. */
   async auction(nameOrId: string): Promise<AuctionInfo> {
+    const extract = await this.extract();
+    const found = (extract && auctionIn(extract, nameOrId)) ?? (await this.agreedAuction(nameOrId));
+    // Bids stay sealed until the close that the id hashes, against more liars than it takes to agree on a later one.
+    const listed = found.stage === "open" ? (knownListing(found.id) ?? (await this.listing(found.id))) : found;
+    if (listed.name !== found.name || listed.closeNs !== found.closeNs) {
+      throw new Error(`${this.cluster.overlap} validators gave a false name or close for auction ${found.id}`);
+    }
+    this.latest = found;
+    return found;
+  }
+
+  /** From one validator, unless that is slow or false. There is none if none comes soon. */
+  private async extract(sealer?: Sealer): Promise<Extract | undefined> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    let isWanted = true;
+    const late = new Promise<undefined>((resolve) => {
+      timer = setTimeout(() => resolve(undefined), EXTRACT_MS);
+    });
+    const asked = this.first(async (validator) => {
+      const number = this.validators.indexOf(validator) + 1;
+      return isWanted
+        ? validator.extract(sealer?.shard ?? 0, sealer?.rollQuestion(number, FEW_ENTRIES) ?? newQuestion())
+        : undefined;
+    });
+    return Promise.race([asked.catch(() => undefined), late]).finally(() => {
+      isWanted = false;
+      clearTimeout(timer);
+    });
+  }
+
+  private async agreedAuction(nameOrId: string): Promise<AuctionInfo> {
     const agreed = this.agreement();
     const found = await this.first(async (validator) => {
       const info = await validator.auction(nameOrId);
@@ -66,12 +106,6 @@ export class Client {
     if (found === undefined) {
       throw new Error(`no ${this.cluster.overlap} validators that hear a quorum agree on ${nameOrId}`);
     }
-    // Bids stay sealed until the close that the id hashes, against more liars than it takes to agree on a later one.
-    const listed = found.stage === "open" ? await this.listing(found.id) : found;
-    if (listed.name !== found.name || listed.closeNs !== found.closeNs) {
-      throw new Error(`${this.cluster.overlap} validators gave a false name or close for auction ${found.id}`);
-    }
-    this.latest = found;
     return found;
   }
 
@@ -140,6 +174,11 @@ export class Client {
     return {
       entries: async (since) => unite(this.cluster, await holdings(since, Number.POSITIVE_INFINITY)),
       few: async () => {
+        const extract = await this.time.readFrom(() => this.extract(sealer), samplesOf);
+        const holding = extract && holdingIn(extract, sealer.auction);
+        if (holding) {
+          return sift(sealer, holding);
+        }
         const some = await holdings(0, FEW_ENTRIES);
         return some.some(({ more }) => more) ? undefined : unite(this.cluster, some);
       },

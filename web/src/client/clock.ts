@@ -109,16 +109,26 @@ export class Clock {
 
   /** Takes the time from a quorum's answers. Liars cannot move the (2q - n)th highest outside the honest clocks. */
   async readWith<T extends Sample>(ask: () => Promise<T[]>): Promise<T[]> {
+    return (await this.readFrom(ask, (samples) => samples)) as T[];
+  }
+
+  /** The same from an answer that has a quorum's clocks, if there is one. */
+  async readFrom<T>(ask: () => Promise<T | undefined>, samplesOf: (answer: T) => Sample[]): Promise<T | undefined> {
     const began = { gapMs: gapMs(), beganMs: performance.now() };
-    const samples = await ask();
-    const aheadMs = samples.map(({ clockMs, stopwatchMs }) => clockMs - stopwatchMs).sort((a, b) => b - a);
+    const answer = await ask();
+    if (answer === undefined) {
+      return undefined;
+    }
+    const aheadMs = samplesOf(answer)
+      .map(({ clockMs, stopwatchMs }) => clockMs - stopwatchMs)
+      .sort((a, b) => b - a);
     const readMs = aheadMs[this.overlap - 1] as number;
     // Answers that were handled late make the time seem early, by up to the wait. Within that, an earlier reading still holds.
     const { last } = this;
     const keptMs = last ? last.aheadMs - DRIFT * (performance.now() - last.beganMs) : readMs;
     const mostMs = readMs + performance.now() - began.beganMs;
     this.last = { ...began, aheadMs: Math.max(readMs, Math.min(keptMs, mostMs)), leastMs: readMs, mostMs };
-    return samples;
+    return answer;
   }
 
   private renew(): Promise<void> {

@@ -1,6 +1,5 @@
 /** The bytes of an entry, as docs/wire-format.md lays them out. */
 
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Unchecked } from "./clock.ts";
 import { check, type Hex, hex, int, long, money } from "./codec.ts";
@@ -10,7 +9,7 @@ const KIND_AT = 1;
 const LOT_AT = 2;
 const INDEX_AT = 4;
 const REVISION_AT = 8;
-const KEY_AT = 16;
+export const KEY_AT = 16;
 const DEPOSIT_AT = 48;
 const TAG_AT = 56;
 const LINE_AT = 64;
@@ -179,8 +178,3 @@ export const slotOf = (auction: Hex, shard: number, bytes: Uint8Array): Hex =>
 
 /** What an entry's key signs. */
 export const signedPart = (slot: Hex, proofAndLink: Uint8Array): Hex => hash("entry-signature", slot, proofAndLink);
-
-export function isWellSigned({ bytes, slot }: Entry): boolean {
-  const signed = hexToBytes(signedPart(slot, bytes.subarray(PROOF_AT, SIGNATURE_AT)));
-  return ed25519.verify(bytes.subarray(SIGNATURE_AT), signed, bytes.subarray(KEY_AT, DEPOSIT_AT), { zip215: true });
-}

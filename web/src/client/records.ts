@@ -76,7 +76,7 @@ export const Certificate = record({
 });
 export type Certificate = Value<typeof Certificate>;
 
-const LaneId = record({ owner: int, boot: int });
+export const LaneId = record({ owner: int, boot: int });
 
 export const BatchHeader = record({
   auction: Digest,
@@ -144,10 +144,27 @@ export type QuestionBody = Value<typeof QuestionBody>;
 
 export const EntryQuestion = record({ key: Digest, body: QuestionBody, signature: hex(64) });
 
+export const AuctionKeys = record({ key: Digest, revoked: list(Digest), suspended: bool });
+
+export const AccountInfo = record({
+  balance: record({
+    account: text,
+    key: Digest,
+    suspended: bool,
+    deposit: optional(money),
+    funds: money,
+    held: money,
+    charged: money,
+    pendingPayouts: money,
+    paidOut: money,
+  }),
+  admissions: list(record({ auction: Digest, key: Digest, withdrawnLots: added(int), funds: money })),
+});
+
 export const OwnEntries = record({
   clockNs: long,
   hasLines: bool,
-  keys: record({ key: Digest, revoked: list(Digest), suspended: bool }),
+  keys: AuctionKeys,
   sums: bytes,
   entries: bytes,
   more: bool,

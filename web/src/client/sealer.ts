@@ -1,4 +1,3 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import type { Clock, Unchecked } from "./clock.ts";
@@ -27,8 +26,10 @@ import { hash } from "./hash.ts";
 import { lineId } from "./lines.ts";
 import { Chain, Links, masked } from "./links.ts";
 import { Digest, EntryQuestion, type Listing, type QuestionBody } from "./records.ts";
+import { newQuestion, type RollQuestion } from "./roll.ts";
 import { type At, Seen } from "./seen.ts";
 import { type SealedSet, slotsHash } from "./sets.ts";
+import { SigningKey } from "./signing.ts";
 import { flawOf, isSoldByTheMegawatt, knownListing, takesDeposits } from "./terms.ts";
 
 const EPOCH_MS = Date.UTC(2025, 0);
@@ -100,6 +101,7 @@ export class Sealer {
   readonly key: Hex;
   readonly shard: number;
   readonly #seed: Uint8Array;
+  readonly #signer: SigningKey;
   /** The seeds that may read its key's entries. It seals for the first. */
   readonly #readers: Uint8Array[];
   readonly #links = { readable: new Links(), writeOnly: new Links() };
@@ -127,7 +129,8 @@ export class Sealer {
       equalBytes(other, seed) ? seed : hexToBytes(hash("reader-of-two-keys", seed, other));
     this.#seed = seed;
     this.#readers = [...newer.map(readerWith).reverse(), seed];
-    this.key = bytesToHex(ed25519.getPublicKey(seed));
+    this.#signer = new SigningKey(seed);
+    this.key = this.#signer.key;
     this.shard = cluster.shardOf(account);
     this.envelopes = new Envelopes(cluster.sealingKey);
     this.terms = knownListing(auction);
@@ -331,13 +334,20 @@ export class Sealer {
   /** An `Authorization` header that shows, for 5 minutes around this time, that a reader is the account. */
   pass(timeMs: number): string {
     const time = long.encode(BigInt(Math.round(timeMs)) * 1_000_000n);
-    return `Gavel ${this.key}${bytesToHex(concatBytes(time, this.signature(hash("pass", this.cluster.id, time))))}`;
+    return `Gavel ${this.key}${bytesToHex(concatBytes(time, this.#signer.sign(hash("pass", this.cluster.id, time))))}`;
   }
 
   /** A signed question about the account's entries. */
   question(body: QuestionBody): Uint8Array {
     const signed = hash("entry-question", this.cluster.id, this.auction, int.encode(body.validator));
-    return EntryQuestion.encode({ key: this.key, body, signature: bytesToHex(this.signature(signed)) });
+    return EntryQuestion.encode({ key: this.key, body, signature: bytesToHex(this.#signer.sign(signed)) });
+  }
+
+  /** A signed question for an extract, with up to so many of the account's entries in each auction. */
+  rollQuestion(validator: number, mostEntries: number): RollQuestion {
+    const question = newQuestion();
+    const signature = this.#signer.sign(hash("roll-question", this.cluster.id, int.encode(validator), question.nonce));
+    return { ...question, signed: { key: this.key, signature: bytesToHex(signature) }, mostEntries };
   }
 
   private get listing(): Listing {
@@ -384,7 +394,7 @@ export class Sealer {
     return header;
   }
 
-  private randomness(header: Uint8Array, reader = this.#reader): bigint {
+  private randomness(header: Uint8Array, reader = this.#reader): Uint8Array {
     return scalar(hexToBytes(hash("entry-randomness", reader, this.auction, header)));
   }
 
@@ -432,7 +442,7 @@ export class Sealer {
       auction,
       shard,
       slot,
-      bytes: concatBytes(front, proofAndLink, this.signature(signedPart(slot, proofAndLink))),
+      bytes: concatBytes(front, proofAndLink, this.#signer.sign(signedPart(slot, proofAndLink))),
     };
     untaken.add(entry);
     const unchecked = this.clock?.unchecked?.();
@@ -441,9 +451,5 @@ export class Sealer {
       Object.assign(entry, { unchecked });
     }
     return entry;
-  }
-
-  private signature(digest: Hex): Uint8Array {
-    return ed25519.sign(hexToBytes(digest), this.#seed);
   }
 }

@@ -3,9 +3,10 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import { type Sample, sampleOf } from "./clock.ts";
 import type { Cluster } from "./cluster.ts";
 import { check, type Hex } from "./codec.ts";
-import { ENTRY_BYTES, type Entry, headerOf, isCurrentLayout, isWellSigned, slotOf } from "./entry.ts";
+import { ENTRY_BYTES, type Entry, headerOf, isCurrentLayout, slotOf } from "./entry.ts";
 import type { OwnEntries } from "./records.ts";
 import type { Sealer } from "./sealer.ts";
+import { isWellSigned } from "./signing.ts";
 import { Busy, Rejected, type Validator } from "./validator.ts";
 
 /** The least wait before the rest are asked too, or a busy one again. That one's wait doubles each time. */
@@ -87,6 +88,26 @@ export function ofQuorum<T>(
   });
 }
 
+function split({ auction, shard }: Sealer, all: Uint8Array): Entry[] {
+  check(all.length % ENTRY_BYTES === 0, "the entries are not whole");
+  return Array.from({ length: all.length / ENTRY_BYTES }, (_, at) => {
+    const bytes = all.slice(at * ENTRY_BYTES, (at + 1) * ENTRY_BYTES);
+    check(isCurrentLayout(bytes), "it shows an entry of another layout");
+    return { auction, shard, slot: slotOf(auction, shard, bytes), bytes };
+  });
+}
+
+/** Those of an extract's entries that can count, each once. A liar's lane may hold forgeries, and so may an extract. */
+export function sift(sealer: Sealer, { keys, entries }: Pick<OwnEntries, "keys" | "entries">): Entry[] {
+  const found = new Map<Hex, Entry>();
+  for (const entry of keys.suspended ? [] : split(sealer, entries)) {
+    if (!found.has(entry.slot) && headerOf(entry).key === keys.key && isWellSigned(entry)) {
+      found.set(entry.slot, entry);
+    }
+  }
+  return [...found.values()];
+}
+
 /**
  * Asks one validator for page after page.
  *
@@ -117,12 +138,7 @@ export async function holdingAt(
     if (!page.hasLines) {
       return { ...sample, hasLines: false, keys: page.keys, entries: [] };
     }
-    check(page.entries.length % ENTRY_BYTES === 0, "the entries are not whole");
-    for (let at = 0; at < page.entries.length; at += ENTRY_BYTES) {
-      const bytes = page.entries.slice(at, at + ENTRY_BYTES);
-      check(isCurrentLayout(bytes), "it shows an entry of another layout");
-      entries.push({ auction, shard, slot: slotOf(auction, shard, bytes), bytes });
-    }
+    entries.push(...split(sealer, page.entries));
     if (!page.more || entries.length >= most) {
       return { ...sample, hasLines: page.hasLines, keys: page.keys, entries, more: page.more };
     }

@@ -19,6 +19,7 @@ import {
   ProvedLot,
   Status,
 } from "./records.ts";
+import { Extract, RollQuestion, verifyExtract } from "./roll.ts";
 import { noteListing } from "./terms.ts";
 import { type RevealedRow, verifyFate, verifyLot, verifyReceipt, verifyResult, verifyRows } from "./verify.ts";
 
@@ -149,6 +150,11 @@ export class Validator {
     check(this.cluster.auctionId(listing) === auction, "the listing is another auction's");
     noteListing(auction, listing);
     return listing;
+  }
+
+  async extract(shard: number, question: RollQuestion): Promise<Extract> {
+    const extract = await this.ask(Extract, shard, `/v1/roll?${EDITION}`, RollQuestion.encode(question));
+    return verifyExtract(this.cluster, shard, question, extract);
   }
 
   /** Its word, in answer to a `Sealer.question`. */
