@@ -247,3 +247,12 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 
 - `CheckerTest.aQuorumsReadMustShowEveryRowThatHadAReceipt` went with `reads.csv`. Four cases now plant wrong awards, a false "it stood already" and a false "nothing was sent". A rehearsal no longer holds each read to the receipts before it, which `cli/src/test/record` and the simulator still do.
 - `RehearsalTest.alsoWithManyChangesAndAccountsThatRead` became `alsoWithManyChangesAndRealTraders`, with the same day and faults, and half of the accounts as programs. A first version also had 111 cold commands in its 8 s, and failed twice in two runs: on four cold validators that shared four busy cores, their median wait was 14 s, and the quorum was gone by then. The old test's bids never waited for their reads. The commands were taken out, so cold commands are tested only on the calm day of `RealDayTest`.
+
+## With roll calls
+
+| test | change | why |
+| --- | --- | --- |
+| `Weather`, `StaleAnswersTest`, `BoardRoutesTest`, the oracle's `Uplink`, two of `client.test.ts` | a fault of reads, or of the time, also fails a roll | an extract would get round the fault, and the test would show nothing. No expected outcome has changed |
+| `ClusterClockTest.aSlowFirstReadingIsTakenOnceMore` | the second reading is a roll, where it was a status | that is now how the time is asked |
+| `OrderOfInstructionsTest`, the two with `exits 2` on a slow line | the first try has slow answers, where it had slow questions | a command's first request now gives the time, so with slow questions it can tell the order at once and succeeds, which the model allows. With slow answers it still cannot |
+| `CautiousAnswersTest.aKeyFileThatIsDamagedDuringABookGivesExitCodeThree` | no longer expected to fail | it passes, but perhaps only because reads end sooner. Nothing was mended for it |

@@ -21,6 +21,7 @@ import {
 } from "../src/client/index.ts";
 import { pinned } from "../src/client/pinned.ts";
 import { AuctionInfo } from "../src/client/records.ts";
+import { Extract } from "../src/client/roll.ts";
 import { Market } from "./market.ts";
 
 type Reply = ReturnType<Transport>;
@@ -192,9 +193,41 @@ test("a refusal takes 2q - n validators that give the same reason", async () => 
   assert.deepEqual(await meeting(funds, down).place(bid()), { type: "refused", reason: "closed" });
 });
 
+/** Without an extract, a client goes by validators' words. */
+const noRolls =
+  (member: Member): Transport =>
+  (shard, path, ...rest) =>
+    path.startsWith("/v1/roll")
+      ? Promise.resolve({ status: 503, body: Uint8Array.of() })
+      : pinned(member)(shard, path, ...rest);
+
+test("one validator's extract gives the time, the auction and the lines, and a doctored one is passed over", async () => {
+  const asked: string[] = [];
+  let doctored = 0;
+  const client = new Client(market.cluster, (member) => async (shard, path, body) => {
+    asked.push(path.replace(/\?.*/, "").replace(/.*\//, ""));
+    const reply = await pinned(member)(shard, path, body);
+    const extract = path.startsWith("/v1/roll") ? decode(Extract, reply.body) : undefined;
+    if (!extract?.news.some(({ length }) => length > 0) || doctored++ > 0) {
+      return reply;
+    }
+    return { ...reply, body: Extract.encode({ ...extract, news: extract.news.map((all) => all.map((it) => it ^ 1)) }) };
+  });
+  await client.auction("today");
+  const sealer = market.sealer(auction, "wind", await client.clock());
+  const entry = sealer.withdrawal({ lot: 0, line: 77 });
+  assert.equal((await client.place(entry)).type, "acknowledged");
+  assert.ok((await client.lines(sealer)).some(({ top }) => top.slot === entry.slot));
+  assert.equal(doctored, 2);
+  assert.deepEqual(
+    asked.filter((word) => !["roll", "listing", "entries", "receipts"].includes(word)),
+    [],
+  );
+});
+
 test("a later close than the listing's is not believed, however many validators agree on it", async () => {
   const lied = new Client(market.cluster, (member) => async (shard, path, body) => {
-    const reply = await pinned(member)(shard, path, body);
+    const reply = await noRolls(member)(shard, path, body);
     if (reply.status !== 200 || !path.includes("/auctions/today?")) {
       return reply;
     }
@@ -207,7 +240,7 @@ test("a later close than the listing's is not believed, however many validators 
 
 test("validators that hear no quorum do not say how an auction or its lines stand", async () => {
   const cutOff = new Client(market.cluster, (member) => async (...request) => ({
-    ...(await pinned(member)(...request)),
+    ...(await noRolls(member)(...request)),
     withoutQuorum: /^\/v1\/auctions(\/\w+)?\?/.test(request[1]),
   }));
   const sealer = market.sealer(auction, "wind");

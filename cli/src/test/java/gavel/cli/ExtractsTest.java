@@ -2,35 +2,35 @@ package gavel.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.client.trader.Slip;
-import gavel.client.trader.AccountFolder;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import gavel.client.trader.Bids;
-import java.util.function.BooleanSupplier;
-import java.time.temporal.ChronoUnit;
-import gavel.client.trader.Consent;
-import java.time.Duration;
 import gavel.client.Futures;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import gavel.protocol.Money;
-import java.util.Optional;
+import gavel.client.clock.Times;
+import gavel.client.read.Watch;
+import gavel.client.trader.AccountFolder;
+import gavel.client.trader.Bids;
+import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
-import java.nio.file.Path;
 import gavel.client.trader.Progress;
-import java.util.concurrent.Semaphore;
-import gavel.protocol.ledger.Stage;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
-import gavel.client.clock.Times;
+import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
-import gavel.client.read.Watch;
 import gavel.client.trader.Wish;
+import gavel.protocol.Money;
+import gavel.protocol.ledger.Stage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a trader asks of real validators once one's extract takes the place of a quorum's answers. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -65,10 +65,12 @@ class ExtractsTest {
     void aFolderThatLacksMoreThanAnExtractHasFindsItAllAndThenGoesByExtracts() throws Exception {
         Bids main = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
         List<Wish> rows = IntStream.range(0, 1_500)
-                .mapToObj(i -> Wish.of("east", new Money(100), Optional.of(new Money(300)), "").onLine("" + (i + 1)))
+                .mapToObj(i -> Wish.of("east", new Money(100), Optional.of(new Money(300)), "")
+                        .onLine("" + (i + 1)))
                 .toList();
         Futures.join(main.putBook(rows, Consent.of(Slip.Kind.values())));
-        Bids standby = new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
+        Bids standby =
+                new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
         assertThat(standby.refresh(Progress.NONE)).hasSize(1 + rows.size());
 
         venue.weather.asked.clear();
@@ -105,11 +107,13 @@ class ExtractsTest {
         try (Watch _ = thief.watch(true, changes::release)) {
             await(() -> bids.stored().size() == 1);
 
-            String key = Venue.json(venue.ok("account", "new-key", "--account", player.home, "--json")).get("key").asText();
+            String key = Venue.json(venue.ok("account", "new-key", "--account", player.home, "--json"))
+                    .get("key")
+                    .asText();
             venue.ok("exchange", "change-key", player.name, key, "--revoke");
             assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
 
-            await(() -> bids.storedStatement().caveats().doubt().orElse("").contains("revoked"));
+            await(() -> bids.storedStatement().caveats().toString().contains("revoked"));
             assertThat(bids.stored()).extracting(OwnBid::lot).containsExactly("north");
         }
     }

@@ -92,8 +92,18 @@ final class Weather implements SocketWatcher {
     private static final int LIAR = 1;
 
     /** A roll gives the auctions, the time and the entries at once, so it would get round any of these. */
-    private static final Set<Fault> SPOILING_ROLLS = Set.of(Fault.STALE, Fault.BRIEF, Fault.UNREAD, Fault.UNLISTED, Fault.LOST_READ, Fault.LATE_READ,
-            Fault.NO_READ_BACK, Fault.HALF_READ, Fault.FEW_CONFIRM, Fault.LIAR_AHEAD, Fault.LIAR_BEHIND);
+    private static final Set<Fault> SPOILING_ROLLS = Set.of(
+            Fault.STALE,
+            Fault.BRIEF,
+            Fault.UNREAD,
+            Fault.UNLISTED,
+            Fault.LOST_READ,
+            Fault.LATE_READ,
+            Fault.NO_READ_BACK,
+            Fault.HALF_READ,
+            Fault.FEW_CONFIRM,
+            Fault.LIAR_AHEAD,
+            Fault.LIAR_BEHIND);
 
     /** How often a validator has been asked for receipts. */
     final AtomicInteger lookUps = new AtomicInteger();

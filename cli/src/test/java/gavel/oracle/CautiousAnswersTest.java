@@ -43,7 +43,6 @@ class CautiousAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it exits with 2, and sends nothing", withExceptions = AssertionError.class)
     void aKeyFileThatIsDamagedDuringABookGivesExitCodeThree() {
         check("""
                 other java> withdraw DE 20x60

@@ -55,7 +55,7 @@ class OrderOfInstructionsTest {
         check("""
                 other slow_answers> place DE 20x60
                 main> replace DE 30x70
-                other slow_questions> replace DE 20x60
+                other slow_answers> replace DE 20x60
                 exits 2
                 other slow_questions> replace DE 20x60
                 stands DE 20x60
@@ -68,7 +68,7 @@ class OrderOfInstructionsTest {
                 main> place north 50
                 slew
                 other> replace north 20
-                main slow_questions> withdraw north
+                main slow_answers> withdraw north
                 exits 2
                 main slow_questions> withdraw north
                 stands nothing

@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.client.read.RollReader;
 import gavel.client.bidding.Certificates;
 import gavel.client.bidding.Flaws;
 import gavel.client.clock.ClusterClock;
@@ -11,6 +10,7 @@ import gavel.client.net.Loop;
 import gavel.client.net.Reply;
 import gavel.client.read.AuditReader;
 import gavel.client.read.QuestionSignatures;
+import gavel.client.read.RollReader;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;

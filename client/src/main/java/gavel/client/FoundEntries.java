@@ -1,17 +1,17 @@
 package gavel.client;
 
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.api.SlotPrefixes;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.wire.Digest;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import gavel.protocol.api.SlotPrefixes;
-import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.bid.Entries;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * What validators have shown of an account's entries in one auction.
@@ -31,7 +31,8 @@ public record FoundEntries(
         OptionalLong timeNs,
         Optional<ClusterException> shortfall) {
     /** What an extract adds to the known slots. A liar's lane can hold forgeries under any key, and lanes can hold copies. */
-    public static FoundEntries of(Digest auction, int shard, AuctionKeys keys, Entries news, SlotPrefixes known, long timeNs) {
+    public static FoundEntries of(
+            Digest auction, int shard, AuctionKeys keys, Entries news, SlotPrefixes known, long timeNs) {
         Entries unknown = Entries.concat(IntStream.range(0, news.count())
                 .filter(i -> !known.has(SlotPrefixes.prefix(news.slot(auction, shard, i))))
                 .mapToObj(news::only)

@@ -1,8 +1,5 @@
 package gavel.client;
 
-import gavel.protocol.roll.Schedule;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.net.Call;
@@ -30,6 +27,7 @@ import gavel.protocol.ledger.HandoverProof;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.LotShares;
+import gavel.protocol.roll.Schedule;
 import gavel.protocol.tally.Bulletin;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
@@ -51,8 +49,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads from the cluster, trusting no single validator. What has a proof is verified against the cluster file, and the
@@ -117,10 +117,12 @@ public final class Reader {
 
     /** The cluster that this one has handed over to, if it has. */
     public CompletableFuture<Optional<Digest>> successor() {
-        return byRoll(schedule -> Optional.of(schedule.successor()), () -> Futures.map(
-                inquire(0, Call.get(Urls.SUCCESSOR), this::successor)
-                        .provenOrAgreed(said -> said.proof().isPresent()),
-                Replies.Successor::cluster));
+        return byRoll(
+                schedule -> Optional.of(schedule.successor()),
+                () -> Futures.map(
+                        inquire(0, Call.get(Urls.SUCCESSOR), this::successor)
+                                .provenOrAgreed(said -> said.proof().isPresent()),
+                        Replies.Successor::cluster));
     }
 
     /** The proof of this cluster's handover, if it has made one. */
@@ -207,10 +209,13 @@ public final class Reader {
      * A quorum's signatures include an honest one against as many liars as secrecy does, so a roll's auctions need not be {@link
      * #confirmed}.
      */
-    private <T> CompletableFuture<T> byRoll(Function<Schedule, Optional<T>> read, Supplier<CompletableFuture<T>> otherwise) {
+    private <T> CompletableFuture<T> byRoll(
+            Function<Schedule, Optional<T>> read, Supplier<CompletableFuture<T>> otherwise) {
         return Futures.then(
                 client.rolls().schedule(),
-                roll -> roll.flatMap(read).map(CompletableFuture::completedFuture).orElseGet(otherwise));
+                roll -> roll.flatMap(read)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(otherwise));
     }
 
     private CompletableFuture<AuctionInfo> agreedAuction(String nameOrId) {

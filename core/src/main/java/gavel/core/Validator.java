@@ -1,14 +1,12 @@
 package gavel.core;
 
-import gavel.core.lane.Replica;
-import gavel.core.message.RollMessage;
-import gavel.core.roll.Rolls;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Timer;
 import gavel.core.lane.Held;
+import gavel.core.lane.Replica;
 import gavel.core.log.ControlLog;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.HoldingsMessage;
@@ -21,6 +19,7 @@ import gavel.core.message.OpeningMessage;
 import gavel.core.message.RecoveryMessage;
 import gavel.core.message.RefillMessage;
 import gavel.core.message.ResultMessage;
+import gavel.core.message.RollMessage;
 import gavel.core.message.SlotsMessage;
 import gavel.core.message.TallyMessage;
 import gavel.core.opening.Opening;
@@ -31,6 +30,7 @@ import gavel.core.recovery.Recovery;
 import gavel.core.refill.CancelledAuctions;
 import gavel.core.refill.Refill;
 import gavel.core.repair.BatchServer;
+import gavel.core.roll.Rolls;
 import gavel.core.tally.OtherShards;
 import gavel.core.tally.ResultCopier;
 import gavel.core.tally.Results;
@@ -230,7 +230,7 @@ public final class Validator {
                     Message.Echo _,
                     RecoveryMessage _,
                     RollMessage _,
-RefillMessage _,
+                    RefillMessage _,
                     HoldingsMessage _,
                     BiddingMessage _ -> {}
         }

@@ -1,6 +1,5 @@
 package gavel.sim;
 
-import java.util.function.LongConsumer;
 import gavel.core.Validator;
 import gavel.core.host.Host;
 import gavel.core.host.Peer;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** A day's machines and the validators on them. It keeps liars and lost disks within what the design tolerates. */
 final class Fleet implements Machine.Operator {
@@ -139,8 +139,8 @@ final class Fleet implements Machine.Operator {
     public void inspect(Machine machine, Validator validator) {
         witness.inspect(machine, validator);
         if (witness.isHonest(machine)) {
- onHeight.accept(validator.log().ledger().height());
-}
+            onHeight.accept(validator.log().ledger().height());
+        }
         Optional<Validator> refilled = Optional.of(validator);
         if (!unrefilled.isEmpty()
                 && validator.self().active()

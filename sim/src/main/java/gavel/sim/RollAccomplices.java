@@ -1,16 +1,16 @@
 package gavel.sim;
 
-import gavel.sim.world.Agenda;
+import gavel.core.Validator;
+import gavel.core.host.Peer;
+import gavel.core.message.Message;
+import gavel.core.message.RollMessage;
 import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Vote;
+import gavel.sim.cast.Keys;
+import gavel.sim.world.Agenda;
 import gavel.wire.Digest;
 import java.util.HashSet;
-import gavel.sim.cast.Keys;
-import gavel.core.message.Message;
-import gavel.core.host.Peer;
-import gavel.core.message.RollMessage;
 import java.util.Set;
-import gavel.core.Validator;
-import gavel.protocol.quorum.Vote;
 
 /**
  * All liars sign any roll as soon as one honest process has, however far behind that is, and date it far ahead. So a roll needs only
@@ -36,7 +36,13 @@ final class RollAccomplices {
             for (int liar : liars) {
                 Boots boots = Boots.none(keys.cluster().size()).with(liar, Integer.MAX_VALUE);
                 Vote echo = Vote.cast(
-                        keys.cluster(), from.shard(), statement, liar, vote.timeNs() + AHEAD_NS, boots, keys.identity(liar));
+                        keys.cluster(),
+                        from.shard(),
+                        statement,
+                        liar,
+                        vote.timeNs() + AHEAD_NS,
+                        boots,
+                        keys.identity(liar));
                 caller.onMessage(new Peer(liar, from.shard()), new RollMessage.Signed(number, statement, echo));
             }
         }

@@ -3,33 +3,33 @@ package gavel.sim;
 import static gavel.sim.check.Invariant.ANSWERS_VERIFY;
 import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
 
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.roll.Schedule;
-import gavel.protocol.api.Limits;
-import gavel.sim.world.Agenda;
+import gavel.core.roll.Rolls;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
-import gavel.protocol.roll.Cursor;
-import gavel.sim.world.Dice;
-import gavel.wire.Digest;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
+import gavel.sim.cast.Trader;
+import gavel.sim.check.RollWatch;
+import gavel.sim.check.Witness;
+import gavel.sim.world.Agenda;
+import gavel.sim.world.Dice;
+import gavel.sim.world.Machine;
+import gavel.wire.Digest;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
-import gavel.sim.world.Machine;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import gavel.protocol.roll.RollQuestion;
-import gavel.sim.check.RollWatch;
-import gavel.core.roll.Rolls;
 import java.util.Set;
-import gavel.crypto.sign.SigningKey;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import gavel.sim.cast.Trader;
-import gavel.crypto.sign.VerifyingKey;
-import gavel.sim.check.Witness;
 
 /** Traders that ask single validators for extracts, liars too, and believe whatever verifies. */
 final class RollReaders {
@@ -95,7 +95,8 @@ final class RollReaders {
         Folder folder = folders.computeIfAbsent(key.verifyingKey(), _ -> new Folder());
         List<Cursor> known = folder.cursors;
         Digest nonce = new Digest(dice.nextLong(), dice.nextLong(), 0, 0);
-        RollQuestion question = RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known, Limits.OWN_ENTRIES);
+        RollQuestion question =
+                RollQuestion.sign(cluster, machine.peer().validator(), nonce, key, known, Limits.OWN_ENTRIES);
         List<Machine> honest = fleet.all().stream().filter(witness::isHonest).toList();
         RollWatch watch = new RollWatch(trader, key.verifyingKey(), honest, witness::auctions, agenda.nowNs());
 
@@ -104,17 +105,21 @@ final class RollReaders {
                 folder.last.filter(believed).isEmpty(), () -> "an old extract answers a new question");
         machine.call(validator -> validator
                 .rolls()
-                .ask(kind, question.asker(0), proof -> proof.ifPresent(it -> {
-                    Extract extract = it.extract(question, 0);
-                    if (believed.test(extract)) {
-                        take(folder, extract, question);
-                        watch.require(extract, folder.shown);
-                        EXTRACTS_ARE_CURRENT.require(
-                                doctored(extract).noneMatch(believed), () -> "a doctored extract verifies");
-                    } else {
-                        ANSWERS_VERIFY.require(!witness.isHonest(machine), () -> machine + " gave a false extract");
-                    }
-                })));
+                .ask(
+                        kind,
+                        question.asker(0),
+                        proof -> proof.ifPresent(it -> {
+                            Extract extract = it.extract(question, 0);
+                            if (believed.test(extract)) {
+                                take(folder, extract, question);
+                                watch.require(extract, folder.shown);
+                                EXTRACTS_ARE_CURRENT.require(
+                                        doctored(extract).noneMatch(believed), () -> "a doctored extract verifies");
+                            } else {
+                                ANSWERS_VERIFY.require(
+                                        !witness.isHonest(machine), () -> machine + " gave a false extract");
+                            }
+                        })));
     }
 
     private void take(Folder folder, Extract extract, RollQuestion question) {
@@ -131,11 +136,13 @@ final class RollReaders {
     private static Stream<Extract> withoutWithdrawals(Extract extract) {
         Schedule schedule = extract.schedule();
         List<AuctionInfo> earlier = schedule.auctions().stream()
-                .map(it -> new AuctionInfo(it.id(), it.name(), it.closeNs(), it.lots(), it.stage(), it.reason()).under(it.rules()))
+                .map(it -> new AuctionInfo(it.id(), it.name(), it.closeNs(), it.lots(), it.stage(), it.reason())
+                        .under(it.rules()))
                 .toList();
         return Stream.of(new Schedule(schedule.first(), earlier, schedule.successor()))
                 .filter(other -> !other.equals(schedule))
-                .map(other -> new Extract(extract.serial(), other, extract.own(), extract.news(), extract.path(), extract.certificate()));
+                .map(other -> new Extract(
+                        extract.serial(), other, extract.own(), extract.news(), extract.path(), extract.certificate()));
     }
 
     /** The last is left out, or another stands in its place. */
@@ -151,7 +158,8 @@ final class RollReaders {
                         extract.serial(),
                         extract.schedule(),
                         extract.own(),
-                        Stream.concat(Stream.of(other), extract.news().stream().skip(1)).toList(),
+                        Stream.concat(Stream.of(other), extract.news().stream().skip(1))
+                                .toList(),
                         extract.path(),
                         extract.certificate()));
     }

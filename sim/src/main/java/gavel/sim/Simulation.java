@@ -4,11 +4,11 @@ import static gavel.sim.check.Invariant.PROGRESS;
 import static gavel.sim.world.Agenda.MS;
 import static gavel.sim.world.Agenda.SECOND;
 
-import gavel.core.roll.Rolls;
 import gavel.core.Validator;
 import gavel.core.log.ControlLog;
 import gavel.core.message.CloseMessage;
 import gavel.core.opening.Opening;
+import gavel.core.roll.Rolls;
 import gavel.protocol.Edition;
 import gavel.sim.cast.Capacity;
 import gavel.sim.cast.Keys;

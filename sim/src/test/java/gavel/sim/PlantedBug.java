@@ -29,13 +29,6 @@ import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 import static gavel.sim.check.Invariant.SEALED_UNTIL_THE_CLOSE_ENTRY;
 import static gavel.sim.check.Invariant.STAMPS_FOLLOW_HONEST_CLOCKS;
 
-import java.util.ArrayList;
-import gavel.protocol.lane.BatchId;
-import gavel.protocol.opening.Chunk;
-import java.util.Comparator;
-import gavel.core.lane.Held;
-import gavel.core.lane.Lane;
-import gavel.core.message.LaneMessage;
 import gavel.sim.PatchedBuild.Patch;
 import gavel.sim.check.Violation;
 import java.util.List;
@@ -85,14 +78,22 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in("sim.check.AckWatch", "if (withReport) {", "if (false) {")
                     .in("sim.check.AckWatch", "if (!hasLiars) {", "if (false) {"),
             bug("a roll that counts only as far as its caller says", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
-                    .in("core.roll.RollSigner", "heights.merge(lane, tip, Math::max)", "heights.merge(lane, 0, Math::max)"),
-            bug("a roll from before the block that its signers are locked on", EXTRACTS_ARE_CURRENT + ": an extract (has|lacks)")
+                    .in(
+                            "core.roll.RollSigner",
+                            "heights.merge(lane, tip, Math::max)",
+                            "heights.merge(lane, 0, Math::max)"),
+            bug(
+                            "a roll from before the block that its signers are locked on",
+                            EXTRACTS_ARE_CURRENT + ": an extract (has|lacks)")
                     .in("core.roll.RollSigner", "call.block = log.promisedHeight();", "call.block = 0;"),
             bug("a push that is dated by its latest signer", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
                     .on("; liars")
                     .in("protocol.roll.Extract", ".min()", ".max()"),
             bug("a vote for a roll that is dated when it is signed", EXTRACTS_ARE_CURRENT + ": .* had a receipt")
-                    .in("core.roll.RollSigner", "vote(roll, call.wallNs, boots)", "vote(roll, self.host().wallNs(), boots)"),
+                    .in(
+                            "core.roll.RollSigner",
+                            "vote(roll, call.wallNs, boots)",
+                            "vote(roll, self.host().wallNs(), boots)"),
             bug("a roll that does not depend on the question", EXTRACTS_ARE_CURRENT + ": an old extract")
                     .in("protocol.roll.RollQuestion", "SALT.hash(nonce, serial)", "SALT.hash(serial)"),
             bug("a roll that does not cover the auctions", EXTRACTS_ARE_CURRENT)

@@ -80,6 +80,11 @@ class BoardRoutesTest {
 
     private boolean lets(int validator, Incoming request) {
         String path = request.address().replaceFirst("[?].*", "");
+        if (path.equals(Urls.ROLL)) {
+            // Only without an extract does the board go by validators' words.
+            request.fail(503, "no quorum has signed its roll", new byte[0]);
+            return false;
+        }
         Optional<Object> lie = listed.flatMap(auction -> lie(validator, auction, path));
         // Whoever lies about the time goes on doing so, since the board asks for it more than once.
         // Validators are asked at once, so the test for being the first and the mark of it must be one step.

@@ -1,11 +1,5 @@
 package gavel.oracle.paper;
 
-import gavel.protocol.bid.Entries;
-import gavel.protocol.roll.Extract;
-import gavel.wire.MerkleTree;
-import gavel.protocol.roll.Own;
-import gavel.protocol.roll.RollQuestion;
-import gavel.protocol.roll.Schedule;
 import gavel.client.exchange.Imports;
 import gavel.client.net.Reply;
 import gavel.crypto.sign.VerifyingKey;
@@ -20,6 +14,7 @@ import gavel.protocol.api.EntryQuestion;
 import gavel.protocol.api.Pass;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.close.Cut;
 import gavel.protocol.close.CutProof;
 import gavel.protocol.ledger.Account;
@@ -30,6 +25,10 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.quorum.Certificate;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.ProvedLot;
@@ -38,6 +37,7 @@ import gavel.protocol.tally.Result;
 import gavel.protocol.tally.Settlement;
 import gavel.protocol.tally.SlotFate;
 import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
 import gavel.wire.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -145,11 +145,13 @@ final class PaperCluster {
     private Extract extract(RollQuestion question, long now) {
         Optional<Own> own = question.signed()
                 .flatMap(signed -> Own.of(cluster, 0, ledger, signed.key()))
-                .map(bare -> bare.with(holding -> lanes.get(holding.cursor().auction()).chains(holding.keys())));
+                .map(bare -> bare.with(
+                        holding -> lanes.get(holding.cursor().auction()).chains(holding.keys())));
         List<Entries> news = own.stream()
                 .flatMap(it -> it.holdings().stream())
                 .map(holding -> question.wants(holding.cursor())
-                        ? lanes.get(holding.cursor().auction()).beyond(question.known(holding.cursor().auction()), holding)
+                        ? lanes.get(holding.cursor().auction())
+                                .beyond(question.known(holding.cursor().auction()), holding)
                         : Entries.NONE)
                 .toList();
         Schedule schedule = Schedule.of(ledger);

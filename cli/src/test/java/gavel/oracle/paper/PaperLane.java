@@ -1,8 +1,5 @@
 package gavel.oracle.paper;
 
-import gavel.protocol.roll.Cursor;
-import gavel.protocol.roll.EntryChain;
-import gavel.protocol.roll.Own;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.oracle.history.Shown;
 import gavel.oracle.play.Ground;
@@ -23,6 +20,9 @@ import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.opening.Opened;
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.EntryChain;
+import gavel.protocol.roll.Own;
 import gavel.protocol.tally.Clearing;
 import gavel.protocol.tally.OpenedCut;
 import gavel.protocol.tally.PerLot;
@@ -108,12 +108,16 @@ final class PaperLane {
 
     Entries beyond(Cursor known, Own.Holding holding) {
         return Entries.concat(holding.cursor().chains().stream()
-                .flatMap(chain -> under(holding.keys().all().get(chain.key())).stream().skip(known.at(chain).count()))
+                .flatMap(chain -> under(holding.keys().all().get(chain.key())).stream()
+                        .skip(known.at(chain).count()))
                 .toList());
     }
 
     private List<Entries> under(VerifyingKey key) {
-        return batches.keySet().stream().map(this::entry).filter(entry -> entry.key(0).equals(key)).toList();
+        return batches.keySet().stream()
+                .map(this::entry)
+                .filter(entry -> entry.key(0).equals(key))
+                .toList();
     }
 
     /** The bids that would compete if the auction closed now. */

@@ -1,12 +1,12 @@
 package gavel.oracle.paper;
 
-import gavel.protocol.roll.RollQuestion;
-import gavel.wire.Wire;
 import gavel.client.net.Frames;
 import gavel.client.net.Reply;
 import gavel.oracle.history.Fault;
 import gavel.oracle.time.Simulation;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

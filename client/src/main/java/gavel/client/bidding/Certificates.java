@@ -1,11 +1,10 @@
 package gavel.client.bidding;
 
-import gavel.protocol.quorum.Certificate;
-import gavel.wire.Digest;
-import java.util.function.Function;
 import gavel.protocol.Cluster;
 import gavel.protocol.lane.CertifiedHeader;
+import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Verifies each certificate once for all the clients of a process, off their event loops. Certificates that
@@ -50,7 +50,8 @@ public final class Certificates implements AutoCloseable {
 
     public CompletableFuture<Boolean> verify(int shard, Digest statement, Certificate certificate) {
         return verify(
-                new Certified(shard, statement, certificate), checks -> checks.certificate(shard, statement, certificate));
+                new Certified(shard, statement, certificate),
+                checks -> checks.certificate(shard, statement, certificate));
     }
 
     private CompletableFuture<Boolean> verify(Object certified, Function<Checks, BooleanSupplier> check) {

@@ -156,7 +156,9 @@ public final class ClusterClock {
     private CompletableFuture<ClockReading> ask(int validators) {
         return Futures.then(
                 client.rolls().schedule(),
-                roll -> roll.isPresent() ? CompletableFuture.completedFuture(ofQuorum().orElseThrow()) : askEach(validators));
+                roll -> roll.isPresent()
+                        ? CompletableFuture.completedFuture(ofQuorum().orElseThrow())
+                        : askEach(validators));
     }
 
     private CompletableFuture<ClockReading> askEach(int validators) {

@@ -1,9 +1,9 @@
 package gavel.client.net;
 
-import gavel.protocol.api.Urls;
 import gavel.client.policy.SilenceWatch;
 import gavel.client.policy.Timer;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Urls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -102,7 +102,7 @@ public final class Link {
 
     /**
      * Asks on this connection alone, for a caller that must know of each copy that may have arrived. No callback runs
-     * before this has returned. 
+     * before this has returned.
      */
     public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
         add(new Request(call, false, begin(call), onNotice, onReply, onFailure));
@@ -315,7 +315,8 @@ public final class Link {
         if (silence != null) {
             silence.stop();
         }
-        List<Request> lost = Stream.concat(requests(), watches.values().stream()).toList();
+        List<Request> lost =
+                Stream.concat(requests(), watches.values().stream()).toList();
         watches.clear();
         unanswered.clear();
         unsent.clear();

@@ -99,7 +99,9 @@ public final class Links implements Transport {
     public void identify(Identity account, int except) {
         if (identity.filter(account::hasKeyOf).isEmpty()) {
             identity = Optional.of(account);
-            List.copyOf(links.values()).stream().filter(link -> link.isOpen() && link.validator() != except).forEach(account::proveOn);
+            List.copyOf(links.values()).stream()
+                    .filter(link -> link.isOpen() && link.validator() != except)
+                    .forEach(account::proveOn);
         }
     }
 

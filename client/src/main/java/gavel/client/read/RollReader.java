@@ -1,30 +1,30 @@
 package gavel.client.read;
 
-import gavel.protocol.api.AuctionInfo;
-import gavel.client.net.Identity;
-import gavel.protocol.ledger.Stage;
-import gavel.client.clock.ClockReading.Sample;
-import gavel.client.net.Call;
 import gavel.client.Client;
-import gavel.protocol.Cluster;
-import java.util.concurrent.CompletableFuture;
-import gavel.protocol.roll.Cursor;
-import gavel.wire.Digest;
-import java.time.Duration;
-import gavel.protocol.roll.Extract;
-import gavel.client.net.Links;
-import java.util.List;
-import gavel.client.clock.Moment;
-import java.util.Optional;
 import gavel.client.Reader;
+import gavel.client.clock.ClockReading.Sample;
+import gavel.client.clock.Moment;
+import gavel.client.net.Call;
+import gavel.client.net.Identity;
+import gavel.client.net.Links;
 import gavel.client.net.Reply;
+import gavel.client.policy.Timer;
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Urls;
+import gavel.protocol.ledger.Stage;
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
 import gavel.protocol.roll.Schedule;
-import java.security.SecureRandom;
-import gavel.crypto.sign.SigningKey;
-import gavel.client.policy.Timer;
-import gavel.protocol.api.Urls;
+import gavel.wire.Digest;
 import gavel.wire.Wire;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Gets an {@link Extract} from one validator, which gives the time, the auctions and an account's view under a quorum's signatures. It
@@ -61,7 +61,9 @@ public final class RollReader {
 
     /** The schedule as of some moment after this call. The clock has a quorum's reading by then. The future does not fail. */
     public CompletableFuture<Optional<Schedule>> schedule() {
-        return new Asking(0, Optional.empty()).start().thenApply(answer -> answer.map(it -> it.extract().schedule()));
+        return new Asking(0, Optional.empty())
+                .start()
+                .thenApply(answer -> answer.map(it -> it.extract().schedule()));
     }
 
     /** The open auctions of the latest extract that had any. */
@@ -93,12 +95,15 @@ public final class RollReader {
 
     /** Each honest signer has read its clock since the question was made. */
     void takeTime(Extract extract, Moment asked, long answeredNs) {
-        List<AuctionInfo> seen = extract.schedule().auctions().stream().filter(it -> it.stage() == Stage.OPEN).toList();
+        List<AuctionInfo> seen = extract.schedule().auctions().stream()
+                .filter(it -> it.stage() == Stage.OPEN)
+                .toList();
         open = seen.isEmpty() ? open : seen;
         var _ = client.clock()
                 .take(
                         extract.certificate().votes().stream()
-                                .map(vote -> new Sample(vote.validator(), vote.timeNs(), asked.stopwatchNs(), answeredNs))
+                                .map(vote ->
+                                        new Sample(vote.validator(), vote.timeNs(), asked.stopwatchNs(), answeredNs))
                                 .toList(),
                         asked);
     }
@@ -119,7 +124,7 @@ public final class RollReader {
         private List<Integer> order = List.of();
         private int asked;
         private int failed;
-private boolean noticed;
+        private boolean noticed;
         private Timer timer = Timer.NONE;
 
         Asking(int shard, Optional<Holder> holder) {
@@ -174,7 +179,8 @@ private boolean noticed;
                         long answeredNs = System.nanoTime();
                         return verify(shard, question, reply).thenAccept(extract -> {
                             takeTime(extract, began, answeredNs);
-                            holder.filter(_ -> extract.own().isPresent()).ifPresent(it -> identify(shard, validator, it));
+                            holder.filter(_ -> extract.own().isPresent())
+                                    .ifPresent(it -> identify(shard, validator, it));
                             result.complete(Optional.of(new Answer(question, extract)));
                         });
                     })

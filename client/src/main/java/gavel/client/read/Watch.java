@@ -1,27 +1,25 @@
 package gavel.client.read;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import gavel.client.net.Call;
-import java.util.concurrent.CancellationException;
 import gavel.client.Client;
-import java.util.concurrent.CompletableFuture;
-import gavel.protocol.roll.Cursor;
-import java.time.Duration;
-import gavel.protocol.roll.Extract;
-import java.util.HashSet;
-import gavel.protocol.api.Limits;
+import gavel.client.clock.Moment;
+import gavel.client.net.Call;
 import gavel.client.net.Link;
 import gavel.client.net.Links;
-import java.util.List;
-import gavel.client.clock.Moment;
-import org.jspecify.annotations.Nullable;
+import gavel.client.net.Reply;
+import gavel.protocol.api.Limits;
+import gavel.protocol.api.Urls;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Wire;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalLong;
-import gavel.client.net.Reply;
-import gavel.protocol.roll.RollQuestion;
 import java.util.Set;
-import gavel.protocol.api.Urls;
-import gavel.wire.Wire;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has one validator push an account's extracts, and moves on to another when they stop, are false or grow old. Thread-safe.
@@ -141,7 +139,7 @@ public final class Watch implements AutoCloseable {
         private final Moment asked = Moment.now();
         private final RollQuestion question;
         private final RollReader.Holder holder;
-private final Link link;
+        private final Link link;
         private final AtomicInteger waiting = new AtomicInteger();
         private CompletableFuture<?> checked = CompletableFuture.completedFuture(true);
         private volatile boolean over;
@@ -159,14 +157,13 @@ private final Link link;
             this.validator = validator;
             this.question = client.rolls().question(validator, Optional.of(holder));
             this.holder = holder;
-this.moved = question;
+            this.moved = question;
             this.link = links.to(validator);
         }
 
         void open() {
             String path = Urls.withEdition(Urls.WATCH + (prompt ? "?prompt=1" : ""));
-            link.submit(
-                    Call.post(path, Wire.encode(question)), () -> {}, this::onReply, _ -> leave());
+            link.submit(Call.post(path, Wire.encode(question)), () -> {}, this::onReply, _ -> leave());
             look();
         }
 
@@ -205,7 +202,7 @@ this.moved = question;
             long sentNs = passedNs - came.stopwatchNs();
             if (aheadNs.isEmpty()) {
                 client.rolls().takeTime(extract, asked, came.stopwatchNs());
-extract.own().ifPresent(_ -> client.rolls().identify(shard, validator, holder));
+                extract.own().ifPresent(_ -> client.rolls().identify(shard, validator, holder));
             } else if (aheadNs.getAsLong() - sentNs < PROMPT.toNanos() && asked.runsTo(came)) {
                 client.clock().carried().hear(passedNs, came.minus(PROMPT));
             }
@@ -216,7 +213,8 @@ extract.own().ifPresent(_ -> client.rolls().identify(shard, validator, holder));
                 throw new CancellationException();
             }
             moved = moved.after(extract);
-            kept = Optional.of(new Kept(extract.throughNs(), came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
+            kept = Optional.of(
+                    new Kept(extract.throughNs(), came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
         }
 
         void leave() {

@@ -1,13 +1,13 @@
 package gavel.client.trader;
 
-import java.util.BitSet;
-import gavel.protocol.roll.Schedule;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.LotHistory;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.roll.Schedule;
 import gavel.wire.Digest;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

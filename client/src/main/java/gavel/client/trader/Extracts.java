@@ -1,14 +1,14 @@
 package gavel.client.trader;
 
+import gavel.client.Futures;
+import gavel.client.read.RollReader;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
-import gavel.client.Futures;
-import java.util.List;
-import java.util.Optional;
 import gavel.protocol.roll.Own;
 import gavel.protocol.roll.RollQuestion;
-import gavel.client.read.RollReader;
+import java.util.List;
+import java.util.Optional;
 
 /** Gets the account's {@link Extract}s, and takes the auctions and the admissions from them. Thread-safe. */
 record Extracts(Trader trader) {
@@ -35,7 +35,8 @@ record Extracts(Trader trader) {
                 ? List.of()
                 : trader.catalogue.admitted().admissions().stream()
                         .map(AccountInfo.Admission::auction)
-                        .map(id -> trader.stores.look(() -> trader.stores.of(id).words().cursor()))
+                        .map(id -> trader.stores.look(
+                                () -> trader.stores.of(id).words().cursor()))
                         .toList();
         return new RollReader.Holder(trader.name(), trader.keys.likeliest(), known, mostEntries);
     }

@@ -1,7 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.roll.Cursor;
-import gavel.protocol.roll.Own;
 import gavel.client.ClusterException;
 import gavel.client.Extent;
 import gavel.client.FoundEntries;
@@ -16,6 +14,8 @@ import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.Own;
 import gavel.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,10 +64,12 @@ record ListingRead(Trader trader, AuctionInfo auction) {
         }
         try {
             CompletableFuture<Terms> terms = CompletableFuture.supplyAsync(this::terms, Thread::startVirtualThread);
-            Optional<Own.Holding> holding = shown.filter(_ -> !auction.hasEnded()).flatMap(it -> it.extract().holding(auction.id()));
+            Optional<Own.Holding> holding = shown.filter(_ -> !auction.hasEnded())
+                    .flatMap(it -> it.extract().holding(auction.id()));
             int recalls = trader.stores.look(() -> store().words().recalls());
             Optional<FoundEntries> found = holding.flatMap(it -> take(shown.orElseThrow(), it));
-            boolean isIdle = shown.filter(Extracts.Shown::isPushed).isPresent() && found.filter(this::isNoNews).isPresent();
+            boolean isIdle = shown.filter(Extracts.Shown::isPushed).isPresent()
+                    && found.filter(this::isNoNews).isPresent();
             if (found.isEmpty()) {
                 var _ = trader.keys.withAny(
                         key -> conclude(search(key, depth, terms, progress)).complete());

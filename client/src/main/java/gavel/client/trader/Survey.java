@@ -215,7 +215,10 @@ final class Survey {
     }
 
     private Reading read(
-            Depth depth, Optional<Extracts.Shown> shown, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads, Doubt doubt) {
+            Depth depth,
+            Optional<Extracts.Shown> shown,
+            Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads,
+            Doubt doubt) {
         Optional<ClusterException> shortfall = shown.isPresent() ? Optional.empty() : askEach(depth, reads, doubt);
         List<AuctionInfo> unseen = new ArrayList<>();
         for (AuctionInfo listing : startDue(depth, shown, reads)) {
@@ -286,7 +289,9 @@ final class Survey {
     }
 
     private List<AuctionInfo> startDue(
- Depth depth, Optional<Extracts.Shown> shown, Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
+            Depth depth,
+            Optional<Extracts.Shown> shown,
+            Map<AuctionInfo, CompletableFuture<Optional<ClusterException>>> reads) {
         Catalogue catalogue = trader.catalogue;
         Stream<AuctionInfo> unsettled = catalogue.admitted().admissions().stream()
                 .map(AccountInfo.Admission::auction)

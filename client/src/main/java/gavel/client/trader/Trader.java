@@ -1,12 +1,12 @@
 package gavel.client.trader;
 
-import gavel.client.read.Watch;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.clock.Moment;
+import gavel.client.read.Watch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;

@@ -1,12 +1,12 @@
 package gavel.client.trader;
 
-import gavel.protocol.api.AuctionInfo;
-import gavel.protocol.roll.Extract;
-import gavel.protocol.api.Limits;
-import java.util.Optional;
-import gavel.protocol.roll.RollQuestion;
 import gavel.client.read.RollReader;
 import gavel.client.read.Watch;
+import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import java.util.Optional;
 
 /** Keeps a folder current by a {@link Watch}. A push that shows nothing new costs nothing here. */
 final class Watching implements Watch.Keeper {
@@ -27,21 +27,26 @@ final class Watching implements Watch.Keeper {
 
     @Override
     public synchronized boolean keep(Extract extract, RollQuestion question) {
-        if (last.filter(it -> it.schedule().equals(extract.schedule()) && it.own().equals(extract.own()))
+        if (last.filter(it ->
+                        it.schedule().equals(extract.schedule()) && it.own().equals(extract.own()))
                 .isPresent()) {
             return true;
         }
 
         // Otherwise a quorum says why the key is refused, or lists the auctions that the folder has missed.
-        Optional<Extracts.Shown> shown =
-                Optional.of(new Extracts.Shown(extract, question, true)).filter(_ -> new Extracts(trader).hear(extract));
+        Optional<Extracts.Shown> shown = Optional.of(new Extracts.Shown(extract, question, true))
+                .filter(_ -> new Extracts(trader).hear(extract));
         if (shown.isEmpty()) {
             var _ = trader.auctions();
         }
         boolean whole = shown.isPresent();
         for (AuctionInfo auction : extract.schedule().auctions()) {
             if (!auction.hasEnded()) {
-                whole &= trader.auction(auction.id()).survey.take(shown).shortfall().isEmpty();
+                whole &= trader.auction(auction.id())
+                        .survey
+                        .take(shown)
+                        .shortfall()
+                        .isEmpty();
                 trader.stores.of(auction.id()).keepLearnt();
             }
         }

@@ -1,6 +1,5 @@
 package gavel.client.trader;
 
-import gavel.protocol.roll.Cursor;
 import gavel.client.clock.TimeBounds;
 import gavel.client.legacy.OldBids;
 import gavel.client.legacy.OldEntry;
@@ -16,6 +15,7 @@ import gavel.protocol.bid.LotHistory;
 import gavel.protocol.lane.CertifiedHeader;
 import gavel.protocol.lane.Rank;
 import gavel.protocol.lane.Receipt;
+import gavel.protocol.roll.Cursor;
 import gavel.protocol.tally.Status;
 import gavel.wire.Digest;
 import gavel.wire.Domain;

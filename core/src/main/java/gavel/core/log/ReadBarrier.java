@@ -5,7 +5,6 @@ import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.message.LogMessage;
 import gavel.protocol.ledger.Ledger;
-import gavel.protocol.log.Lock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

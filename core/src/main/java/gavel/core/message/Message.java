@@ -16,7 +16,9 @@ public sealed interface Message
                 LogMessage,
                 TallyMessage,
                 ResultMessage,
-                SlotsMessage, RollMessage, RefillMessage,
+                SlotsMessage,
+                RollMessage,
+                RefillMessage,
                 HoldingsMessage {
     /** No encoded message is longer. */
     int MAX_BYTES = 32 << 20;

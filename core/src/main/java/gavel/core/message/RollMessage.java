@@ -1,10 +1,10 @@
 package gavel.core.message;
 
+import gavel.protocol.quorum.Vote;
 import gavel.protocol.roll.Asker;
 import gavel.wire.Digest;
-import java.util.List;
 import gavel.wire.Tag;
-import gavel.protocol.quorum.Vote;
+import java.util.List;
 
 /** How a process gets a quorum of its shard to sign one answer for all who have just asked it. */
 public sealed interface RollMessage extends Message {

@@ -1,26 +1,27 @@
 package gavel.core.roll;
 
-import java.util.ArrayList;
-import gavel.protocol.lane.BatchBody;
-import gavel.protocol.roll.EntryChain;
-import java.util.Comparator;
-import gavel.wire.Digest;
-import gavel.protocol.bid.Entries;
 import gavel.core.lane.Held;
-import gavel.protocol.lane.LaneId;
-import java.util.List;
-import java.util.Map;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.PagedRows;
 import gavel.protocol.bid.SlotTable;
+import gavel.protocol.lane.BatchBody;
+import gavel.protocol.lane.LaneId;
+import gavel.protocol.roll.EntryChain;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import gavel.crypto.sign.VerifyingKey;
 
 /**
  * The {@link EntryChain} of every key in every lane of one auction, as of any batch. It takes six longs for an entry, which can leave the
  * heap, and no object for an entry or a key. Thread-safe.
  */
 final class Chains {
-    // An entry's columns, after the four of its chain's head. Rows and cells are numbered from 1 here, so that 0 is none.
+    // An entry's columns, after the four of its chain's head. Rows and cells are numbered from 1 here, so that 0 is
+    // none.
     private static final int BATCH_AND_INDEX = 4;
     private static final int COUNT_AND_PREVIOUS = 5;
 

@@ -1,26 +1,26 @@
 package gavel.core.roll;
 
-import java.util.ArrayList;
-import gavel.protocol.roll.Asker;
-import java.util.function.Consumer;
-import gavel.wire.Digest;
-import java.util.function.Function;
-import java.util.HashMap;
-import gavel.core.lane.Held;
 import gavel.core.host.Host;
+import gavel.core.host.Self;
+import gavel.core.lane.Held;
 import gavel.core.lane.Lane;
+import gavel.core.lane.Replica;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Ledger;
+import gavel.protocol.roll.Asker;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.Schedule;
+import gavel.wire.Digest;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import gavel.protocol.roll.Own;
-import gavel.core.lane.Replica;
-import gavel.protocol.roll.Schedule;
-import gavel.core.host.Self;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import gavel.crypto.sign.VerifyingKey;
 
 /**
  * Works out rolls on a worker, one job at a time. Each job first chains the batches that have been certified since the last, so
@@ -77,7 +77,8 @@ final class Clerk {
         if (waiting.size() < MOST_WAITING) {
             Schedule schedule = Schedule.of(ledger);
             List<Optional<Own>> ledgerSays = new ArrayList<>(askers.size());
-            askers.forEach(asker -> ledgerSays.add(asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, key))));
+            askers.forEach(asker ->
+                    ledgerSays.add(asker.key().flatMap(key -> Own.of(self.cluster(), self.shard(), ledger, key))));
             Map<Digest, Chains> now = new HashMap<>();
             replicas().forEach(replica -> now.put(replica.auction(), chainsOf(replica)));
             waiting.add(new Task<>(

@@ -1,17 +1,17 @@
 package gavel.core.roll;
 
-import gavel.protocol.close.Cut;
-import gavel.wire.Digest;
 import gavel.core.lane.Lane;
-import gavel.protocol.lane.LaneId;
+import gavel.core.lane.Replica;
 import gavel.core.message.LaneMessage;
+import gavel.core.message.RollMessage;
+import gavel.protocol.close.Cut;
+import gavel.protocol.lane.LaneId;
 import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Map;
-import gavel.core.lane.Replica;
-import gavel.core.message.RollMessage;
-import java.util.function.ToIntFunction;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /** A batch's number for each lane of each unsettled auction. A lane that is not named is at 0. */
 record Heights(Map<Digest, Map<LaneId, Integer>> byAuction) {

@@ -1,21 +1,21 @@
 package gavel.core.roll;
 
-import gavel.protocol.roll.RollQuestion;
-import java.util.ArrayList;
-import gavel.protocol.roll.Asker;
-import gavel.protocol.quorum.Certificate;
-import gavel.protocol.roll.EntryChain;
-import gavel.protocol.roll.Cursor;
-import gavel.wire.Digest;
 import gavel.protocol.bid.Entries;
+import gavel.protocol.quorum.Certificate;
+import gavel.protocol.roll.Asker;
+import gavel.protocol.roll.Cursor;
+import gavel.protocol.roll.EntryChain;
 import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Own;
+import gavel.protocol.roll.RollQuestion;
+import gavel.protocol.roll.Schedule;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import gavel.wire.MerkleTree;
 import java.util.Objects;
 import java.util.Optional;
-import gavel.protocol.roll.Own;
-import gavel.protocol.roll.Schedule;
 
 /** One process's answer to each asker of a call, and the tree over them. It never changes, so any thread may read it. */
 final class Roll {
@@ -57,7 +57,9 @@ final class Roll {
     Extract extract(int asker, RollQuestion question, long serial, Certificate certificate) {
         Optional<Own> own = answers.get(asker);
         List<Entries> news = own.map(Own::holdings).orElse(List.of()).stream()
-                .map(holding -> question.wants(holding.cursor()) ? news(holding, question.known(holding.cursor().auction())) : Entries.NONE)
+                .map(holding -> question.wants(holding.cursor())
+                        ? news(holding, question.known(holding.cursor().auction()))
+                        : Entries.NONE)
                 .toList();
         return new Extract(serial, schedule, own, news, tree.path(asker), certificate);
     }

@@ -1,26 +1,26 @@
 package gavel.core.roll;
 
-import gavel.protocol.roll.Asker;
-import java.util.BitSet;
-import java.util.function.BooleanSupplier;
+import gavel.core.host.Self;
+import gavel.core.host.Timer;
+import gavel.core.message.RollMessage;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
-import java.util.function.Consumer;
+import gavel.protocol.quorum.Voice;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.roll.Asker;
 import gavel.wire.Digest;
 import java.time.Duration;
-import java.util.function.Function;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import gavel.core.message.RollMessage;
-import gavel.core.host.Self;
-import gavel.core.host.Timer;
 import java.util.TreeMap;
-import gavel.protocol.quorum.Voice;
-import gavel.protocol.quorum.Vote;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One call of this process's, from its askers to a quorum's signatures on a roll that it has worked out too. Only speed depends on it.
@@ -135,7 +135,8 @@ final class RollCaller {
             answered.clear();
             self.host()
                     .after(
-                            Duration.ofNanos(Math.max(0, roundNs + leastNs - self.host().monotonicNs())),
+                            Duration.ofNanos(
+                                    Math.max(0, roundNs + leastNs - self.host().monotonicNs())),
                             () -> recall(round));
         }
     }

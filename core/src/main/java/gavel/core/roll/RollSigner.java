@@ -1,24 +1,24 @@
 package gavel.core.roll;
 
-import java.util.ArrayDeque;
-import gavel.protocol.roll.Asker;
-import gavel.protocol.quorum.Boots;
-import gavel.core.log.ControlLog;
-import java.util.Deque;
-import gavel.wire.Digest;
-import gavel.core.log.Freshness;
-import java.util.HashMap;
+import gavel.core.host.Self;
+import gavel.core.host.Timer;
 import gavel.core.lane.Lane;
+import gavel.core.lane.Replica;
+import gavel.core.log.ControlLog;
+import gavel.core.log.Freshness;
+import gavel.core.message.RollMessage;
 import gavel.protocol.lane.LaneId;
+import gavel.protocol.quorum.Boots;
+import gavel.protocol.quorum.Vote;
+import gavel.protocol.roll.Asker;
+import gavel.wire.Digest;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import gavel.core.lane.Replica;
-import gavel.core.message.RollMessage;
-import gavel.core.host.Self;
-import gavel.core.host.Timer;
 import java.util.TreeMap;
-import gavel.protocol.quorum.Vote;
 
 /**
  * Signs for peers' calls. When a call comes, it notes the time and all that it has promised: its tips, which are as high as any

@@ -1,27 +1,26 @@
 package gavel.core.roll;
 
+import gavel.core.host.Self;
+import gavel.core.host.Timer;
+import gavel.core.lane.Replica;
+import gavel.core.log.ControlLog;
+import gavel.core.message.RollMessage;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.ledger.Ledger;
+import gavel.protocol.roll.Asker;
+import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import gavel.protocol.roll.Asker;
-import java.util.function.Consumer;
-import gavel.core.log.ControlLog;
-import gavel.protocol.roll.Cursor;
 import java.util.Deque;
-import java.time.Duration;
 import java.util.EnumMap;
-import gavel.protocol.roll.Extract;
 import java.util.HashMap;
-import gavel.protocol.ledger.Ledger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import gavel.core.lane.Replica;
-import gavel.core.message.RollMessage;
-import gavel.core.host.Self;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import gavel.core.host.Timer;
-import gavel.crypto.sign.VerifyingKey;
 
 /** Gathers this process's askers into calls, at a pace that follows the demand, and answers its peers' calls. */
 public final class Rolls {
@@ -91,7 +90,8 @@ public final class Rolls {
      */
     public void ask(Kind kind, Asker asker, Consumer<Optional<Proof>> then) {
         Gathering gathering = gatherings.computeIfAbsent(kind, Gathering::new);
-        Deque<Waiter> queue = asker.key().flatMap(ledger::account).isPresent() ? gathering.accounts : gathering.strangers;
+        Deque<Waiter> queue =
+                asker.key().flatMap(ledger::account).isPresent() ? gathering.accounts : gathering.strangers;
         if (!self.active() || !self.liveness().hasQuorum() || queue.size() >= MOST_WAITING) {
             then.accept(Optional.empty());
             return;

@@ -5,18 +5,14 @@ import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.Balance;
 import gavel.protocol.ledger.Account;
-import gavel.protocol.ledger.Auction;
-import gavel.protocol.ledger.Bidders;
-import gavel.protocol.ledger.Ended;
-import java.util.ArrayList;
-import java.util.List;
 
 /** What a process says of an account, by its number. For the core's thread. */
 public final class AccountViews {
     private AccountViews() {}
 
     public static AccountInfo info(Validator validator, int number) {
-        return AccountInfo.of(validator.log().ledger(), number, balance(validator, number).held());
+        return AccountInfo.of(
+                validator.log().ledger(), number, balance(validator, number).held());
     }
 
     public static Balance balance(Validator validator, int number) {

@@ -1,12 +1,9 @@
 package gavel.node.api;
 
-import gavel.protocol.api.KeyRights;
 import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.ledger.Account;
-import gavel.protocol.ledger.Auction;
+import gavel.protocol.api.KeyRights;
 import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
-import java.util.List;
 import java.util.Optional;
 
 /** The refusals of a key that lacks the {@link KeyRights right} to read. */
@@ -27,7 +24,8 @@ final class KeyObjections {
             return Optional.of(new Problem(Problem.Kind.NOT_FOUND, "there is no auction " + auction));
         }
         return ledger.account(key)
-                .map(account -> KeyRights.objection(ledger, account, key, auction).flatMap(KeyObjections::forbidden))
+                .map(account ->
+                        KeyRights.objection(ledger, account, key, auction).flatMap(KeyObjections::forbidden))
                 .orElseGet(() -> forbidden("no account has this key"));
     }
 

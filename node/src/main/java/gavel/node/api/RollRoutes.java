@@ -1,15 +1,15 @@
 package gavel.node.api;
 
+import gavel.core.roll.Rolls;
+import gavel.node.port.FairQueue;
 import gavel.protocol.roll.Asker;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Digest;
+import gavel.wire.Wire;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import gavel.wire.Digest;
-import gavel.protocol.roll.Extract;
-import gavel.node.port.FairQueue;
-import java.util.Optional;
-import gavel.protocol.roll.RollQuestion;
-import gavel.core.roll.Rolls;
-import gavel.wire.Wire;
 
 /** Answers a trader with an {@link Extract}: once, or again and again for one that watches. */
 final class RollRoutes {
@@ -53,18 +53,19 @@ final class RollRoutes {
                 request,
                 body -> backend.checkSignature(request, () -> {
                     RollQuestion question = Request.parse("the question", () -> Wire.decode(RollQuestion.class, body));
-                    if (!question.verify(backend.cluster(), backend.validator().self().validator())) {
+                    if (!question.verify(
+                            backend.cluster(), backend.validator().self().validator())) {
                         throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator");
                     }
                     Asker asker = question.asker(0);
-                    Consumer<Optional<Rolls.Proof>> reply =
-                            proof -> request.on(extracts, () -> {
-cancelNotice.run();
-then.accept(question, extract(request, question, proof));
-});
+                    Consumer<Optional<Rolls.Proof>> reply = proof -> request.on(extracts, () -> {
+                        cancelNotice.run();
+                        then.accept(question, extract(request, question, proof));
+                    });
                     backend.onCore(
                             request,
-                            () -> Backend.change(() -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
+                            () -> Backend.change(
+                                    () -> backend.validator().rolls().ask(Rolls.Kind.QUESTION, asker, reply)));
                 }));
     }
 
@@ -72,7 +73,8 @@ then.accept(question, extract(request, question, proof));
         Extract extract = proof.orElseThrow(() -> new Problem(Problem.Kind.NOT_READY, "no quorum has signed its roll"))
                 .extract(question, 0);
         if (extract.own().isPresent()) {
-            request.onLoop(() -> request.caller().proved(question.signed().orElseThrow().key()));
+            request.onLoop(() ->
+                    request.caller().proved(question.signed().orElseThrow().key()));
         }
         return extract;
     }

@@ -1,23 +1,22 @@
 package gavel.node.api;
 
-import java.util.ArrayList;
-import gavel.protocol.roll.Asker;
-import java.util.concurrent.atomic.AtomicBoolean;
+import gavel.core.roll.Rolls;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.node.port.Caller;
-import java.util.concurrent.ConcurrentHashMap;
-import gavel.protocol.roll.Cursor;
+import gavel.node.port.FairQueue;
+import gavel.protocol.api.Limits;
+import gavel.protocol.roll.Asker;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.RollQuestion;
 import gavel.wire.Digest;
 import java.time.Duration;
-import gavel.protocol.roll.Extract;
-import gavel.node.port.FairQueue;
+import java.util.ArrayList;
 import java.util.HashMap;
-import gavel.protocol.api.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import gavel.protocol.roll.RollQuestion;
-import gavel.core.roll.Rolls;
-import gavel.crypto.sign.VerifyingKey;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Pushes extracts to the connections that watch an account. A watcher has one under way at most, so when the read budget is short
@@ -35,8 +34,8 @@ final class Watchers {
     private static final class Watcher {
         final Request request;
         final VerifyingKey key;
- final boolean prompt;
- RollQuestion question;
+        final boolean prompt;
+        RollQuestion question;
         long serial;
         long askedNs = System.nanoTime();
         long version = -1;
@@ -47,7 +46,7 @@ final class Watchers {
             this.question = question;
             this.prompt = prompt;
             this.key = question.signed().orElseThrow().key();
-}
+        }
     }
 
     private final Backend backend;
@@ -65,12 +64,12 @@ final class Watchers {
 
     /** The methods that are not private are for any thread. */
     void start(Request request, RollQuestion question, boolean prompt, Extract first) {
- if (first.own().isEmpty()) {
- request.replyEncoded(request.encode(first));
- return;
-}
+        if (first.own().isEmpty()) {
+            request.replyEncoded(request.encode(first));
+            return;
+        }
 
- request.on(pushes, () -> {
+        request.on(pushes, () -> {
             Watcher watcher = new Watcher(request, question, prompt);
             Name name = new Name(request.caller(), question.nonce());
             if (watchers.containsKey(name)) {
@@ -103,7 +102,8 @@ final class Watchers {
     private void remove(Name name, Watcher watcher) {
         watchers.remove(name);
         synchronized (byKey) {
-            byKey.computeIfPresent(watcher.key, (_, sharing) -> sharing.remove(watcher) && sharing.isEmpty() ? null : sharing);
+            byKey.computeIfPresent(
+                    watcher.key, (_, sharing) -> sharing.remove(watcher) && sharing.isEmpty() ? null : sharing);
         }
     }
 
@@ -129,7 +129,9 @@ final class Watchers {
         for (Watcher watcher : watchers.values()) {
             long version = watcher.prompt ? height + rolls.entriesOf(watcher.key) : watcher.version;
             Duration quiet = watcher.prompt ? Limits.PROMPT_PUSH : Limits.PUSH;
-            if (!watcher.underWay && (version != watcher.version || nowNs - watcher.askedNs >= quiet.minus(SCAN).toNanos())) {
+            if (!watcher.underWay
+                    && (version != watcher.version
+                            || nowNs - watcher.askedNs >= quiet.minus(SCAN).toNanos())) {
                 watcher.underWay = true;
                 Asker asker = watcher.question.asker(++watcher.serial);
                 asks.add(() -> rolls.ask(Rolls.Kind.PUSH, asker, proof -> onProof(watcher, proof, version, nowNs)));

@@ -192,7 +192,8 @@ final class FramedConnection extends ByteToMessageDecoder {
         @Override
         public void replyInPart(byte[] body) {
             if (!answered) {
-                replies.add(new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body, body.length);
+                replies.add(
+                        new Frames.ReplyHead(head.id(), body.length, Frames.PART, false).bytes(), body, body.length);
             }
         }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import gavel.protocol.roll.RollQuestion;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -36,6 +35,7 @@ import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.opening.LotShares;
+import gavel.protocol.roll.RollQuestion;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.Page;
 import gavel.protocol.tally.RevealedRow;
@@ -272,9 +272,12 @@ class ApiTest {
                 Wire.encode(order),
                 "ownEntries",
                 Wire.encode(EntryQuestion.sign(cluster, auction, ANNA, question)),
-"roll", Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
-"watch", Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
-"unwatch", Digest.ZERO.bytes());
+                "roll",
+                Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
+                "watch",
+                Wire.encode(RollQuestion.sign(cluster, 1, Digest.ZERO, ANNA, List.of(), 1)),
+                "unwatch",
+                Digest.ZERO.bytes());
         Map<String, Object> values = new HashMap<>(Map.of(
                 "auction",
                 auction,

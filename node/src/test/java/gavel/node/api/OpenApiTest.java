@@ -2,7 +2,6 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.roll.Extract;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AccountProof;
@@ -14,6 +13,7 @@ import gavel.protocol.ledger.Ended;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.opening.OpenedChunk;
+import gavel.protocol.roll.Extract;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.ProvedLots;
 import io.vertx.core.Vertx;

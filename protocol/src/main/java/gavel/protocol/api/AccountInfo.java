@@ -1,14 +1,14 @@
 package gavel.protocol.api;
 
-import java.util.ArrayList;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Money;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.AuctionKeys;
 import gavel.protocol.ledger.Ended;
 import gavel.protocol.ledger.Ledger;
-import gavel.crypto.sign.VerifyingKey;
-import gavel.protocol.Money;
 import gavel.wire.Added;
 import gavel.wire.Digest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 

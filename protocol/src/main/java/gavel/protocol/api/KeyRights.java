@@ -1,13 +1,13 @@
 package gavel.protocol.api;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
-import gavel.wire.Digest;
 import gavel.protocol.ledger.Ledger;
+import gavel.wire.Digest;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.function.Supplier;
-import gavel.crypto.sign.VerifyingKey;
+import java.util.stream.Stream;
 
 /**
  * Which keys may read an account's private affairs: its present one, and an earlier one where an auction still takes that.

@@ -1,9 +1,9 @@
 package gavel.protocol.roll;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.Optional;
-import gavel.crypto.sign.VerifyingKey;
 
 /**
  * One name in a roll call.

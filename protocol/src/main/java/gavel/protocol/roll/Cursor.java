@@ -1,7 +1,7 @@
 package gavel.protocol.roll;
 
-import gavel.wire.Digest;
 import gavel.protocol.bid.Entries;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -53,9 +53,11 @@ public record Cursor(Digest auction, List<EntryChain> chains) {
                 auction,
                 Stream.concat(
                                 chains.stream()
-                                        .filter(chain -> chain.count() >= other.at(chain).count()),
+                                        .filter(chain ->
+                                                chain.count() >= other.at(chain).count()),
                                 other.chains.stream()
-                                        .filter(chain -> chain.count() > at(chain).count()))
+                                        .filter(chain ->
+                                                chain.count() > at(chain).count()))
                         .toList());
     }
 }

@@ -1,9 +1,9 @@
 package gavel.protocol.roll;
 
-import gavel.wire.Digest;
-import gavel.wire.Domain;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.LaneId;
+import gavel.wire.Digest;
+import gavel.wire.Domain;
 import java.security.MessageDigest;
 
 /**

@@ -1,16 +1,15 @@
 package gavel.protocol.roll;
 
+import gavel.protocol.Cluster;
+import gavel.protocol.bid.Entries;
 import gavel.protocol.quorum.Certificate;
 import gavel.protocol.quorum.Checks;
-import gavel.protocol.Cluster;
-import gavel.wire.Digest;
-import gavel.protocol.bid.Entries;
-import java.util.stream.IntStream;
-import gavel.protocol.api.Limits;
-import java.util.List;
-import gavel.wire.MerkleTree;
-import java.util.Optional;
 import gavel.protocol.quorum.Vote;
+import gavel.wire.Digest;
+import gavel.wire.MerkleTree;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * One asker's part of a roll. Each signer has counted all that it had acked or locked when the call reached it, so an extract that
@@ -32,14 +31,17 @@ public record Extract(
     }
 
     public Optional<Own.Holding> holding(Digest auction) {
-        return holdings().stream().filter(it -> it.cursor().auction().equals(auction)).findFirst();
+        return holdings().stream()
+                .filter(it -> it.cursor().auction().equals(auction))
+                .findFirst();
     }
 
     /** What the certificate must be for. It is empty if the rest does not answer the question. */
     public Optional<Digest> statement(RollQuestion question) {
         List<Own.Holding> holdings = holdings();
         boolean whole = news.size() == holdings.size()
-                && IntStream.range(0, news.size()).allMatch(i -> isWhole(question, holdings.get(i).cursor(), news.get(i)));
+                && IntStream.range(0, news.size())
+                        .allMatch(i -> isWhole(question, holdings.get(i).cursor(), news.get(i)));
         return whole ? path.root(question.asker(serial).leaf(own)).map(schedule::statement) : Optional.empty();
     }
 

@@ -1,18 +1,18 @@
 package gavel.protocol.roll;
 
-import gavel.protocol.ledger.Account;
+import gavel.crypto.sign.VerifyingKey;
+import gavel.protocol.Cluster;
+import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
-import java.util.ArrayList;
+import gavel.protocol.api.KeyRights;
+import gavel.protocol.ledger.Account;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.AuctionKeys;
-import gavel.protocol.Cluster;
-import java.util.function.Function;
-import gavel.protocol.api.KeyRights;
 import gavel.protocol.ledger.Ledger;
+import java.util.ArrayList;
 import java.util.List;
-import gavel.protocol.Money;
 import java.util.Optional;
-import gavel.crypto.sign.VerifyingKey;
+import java.util.function.Function;
 
 /**
  * What a roll tells the holder of one key.
@@ -28,7 +28,7 @@ public record Own(AccountInfo account, List<Holding> holdings) {
         return ledger.account(key)
                 .filter(account -> KeyRights.objection(ledger, account, key).isEmpty())
                 .filter(account -> cluster.shardOf(account.name()) == shard)
-.flatMap(account -> ledger.accountNumber(account.name()))
+                .flatMap(account -> ledger.accountNumber(account.name()))
                 .map(number -> new Own(AccountInfo.of(ledger, number, Money.ZERO), holdings(ledger, number, key)));
     }
 

@@ -1,15 +1,15 @@
 package gavel.protocol.roll;
 
-import gavel.protocol.ledger.Ledger;
-import gavel.protocol.api.Limits;
+import gavel.crypto.sign.Signature;
+import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Limits;
+import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import java.util.List;
 import java.util.Optional;
-import gavel.crypto.sign.Signature;
-import gavel.crypto.sign.SigningKey;
-import gavel.crypto.sign.VerifyingKey;
 
 /**
  * A request to one validator for an {@link Extract}, or for one after another.
@@ -31,8 +31,9 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
                 || known.stream().anyMatch(cursor -> cursor.chains().size() > MOST_CHAINS)
                 || mostEntries < 0
                 || mostEntries > Limits.OWN_ENTRIES) {
-            throw new IllegalArgumentException("it must have at most %d cursors of %d chains, and ask for at most %d entries"
-                    .formatted(Ledger.MAX_UNSETTLED, MOST_CHAINS, Limits.OWN_ENTRIES));
+            throw new IllegalArgumentException(
+                    "it must have at most %d cursors of %d chains, and ask for at most %d entries"
+                            .formatted(Ledger.MAX_UNSETTLED, MOST_CHAINS, Limits.OWN_ENTRIES));
         }
     }
 
@@ -40,9 +41,11 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
         return new RollQuestion(nonce, Optional.empty(), List.of(), 0);
     }
 
-    public static RollQuestion sign(Cluster cluster, int validator, Digest nonce, SigningKey key, List<Cursor> known, int mostEntries) {
+    public static RollQuestion sign(
+            Cluster cluster, int validator, Digest nonce, SigningKey key, List<Cursor> known, int mostEntries) {
         Signature signature = key.sign(SIGNED.hash(cluster.id(), validator, nonce));
-        return new RollQuestion(nonce, Optional.of(new Signed(key.verifyingKey(), signature)), fitted(known), mostEntries);
+        return new RollQuestion(
+                nonce, Optional.of(new Signed(key.verifyingKey(), signature)), fitted(known), mostEntries);
     }
 
     /** What the next extract for a watch answers. */
@@ -69,7 +72,9 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
     private static List<Cursor> fitted(List<Cursor> cursors) {
         return cursors.stream()
                 .limit(Ledger.MAX_UNSETTLED)
-                .map(cursor -> new Cursor(cursor.auction(), cursor.chains().stream().limit(MOST_CHAINS).toList()))
+                .map(cursor -> new Cursor(
+                        cursor.auction(),
+                        cursor.chains().stream().limit(MOST_CHAINS).toList()))
                 .toList();
     }
 

@@ -1,14 +1,14 @@
 package gavel.protocol.roll;
 
-import java.util.function.Function;
-import gavel.protocol.ledger.Auction;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.ledger.Auction;
+import gavel.protocol.ledger.Ledger;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
-import java.util.stream.IntStream;
-import gavel.protocol.ledger.Ledger;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,8 +37,11 @@ public record Schedule(int first, List<AuctionInfo> auctions, Optional<Digest> s
 
     /** The auction with this id, or else the latest with this name, if it is surely among these. */
     public Optional<AuctionInfo> find(String nameOrId) {
-        Function<AuctionInfo, String> key = nameOrId.length() == 2 * Digest.SIZE ? it -> it.id().toString() : AuctionInfo::name;
-        return auctions.reversed().stream().filter(it -> key.apply(it).equals(nameOrId)).findFirst();
+        Function<AuctionInfo, String> key =
+                nameOrId.length() == 2 * Digest.SIZE ? it -> it.id().toString() : AuctionInfo::name;
+        return auctions.reversed().stream()
+                .filter(it -> key.apply(it).equals(nameOrId))
+                .findFirst();
     }
 
     /** What the validators vote for, given the root of the askers' leaves. */

@@ -10,7 +10,6 @@ import static gavel.sim.check.Invariant.RESULTS_MATCH_THE_MODEL;
 import static gavel.sim.check.Invariant.RETIRED_FORMS_STAY_OUT;
 import static gavel.sim.check.Invariant.REVEALED_WAS_CERTIFIED_IN_TIME;
 
-import java.util.function.LongPredicate;
 import gavel.core.Validator;
 import gavel.core.message.BiddingMessage;
 import gavel.core.message.CloseMessage;
@@ -52,6 +51,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

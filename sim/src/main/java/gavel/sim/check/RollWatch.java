@@ -2,21 +2,21 @@ package gavel.sim.check;
 
 import static gavel.sim.check.Invariant.EXTRACTS_ARE_CURRENT;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.api.AuctionInfo;
-import java.util.Comparator;
-import gavel.wire.Digest;
-import gavel.protocol.roll.Extract;
 import gavel.protocol.ledger.Ledger;
-import java.util.LinkedHashMap;
-import java.util.List;
-import gavel.sim.world.Machine;
-import java.util.Map;
+import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.Own;
 import gavel.protocol.roll.Schedule;
+import gavel.sim.cast.Trader;
+import gavel.sim.world.Machine;
+import gavel.wire.Digest;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import gavel.sim.cast.Trader;
-import gavel.crypto.sign.VerifyingKey;
 
 /** What had been confirmed when a trader asked for an extract, which any extract that verifies for that question must reflect. */
 public final class RollWatch {
@@ -29,7 +29,8 @@ public final class RollWatch {
     private boolean revoked;
 
     /** @param honest the machines of every shard */
-    public RollWatch(Trader trader, VerifyingKey key, List<Machine> honest, Supplier<List<AuctionWatch>> auctions, long nowNs) {
+    public RollWatch(
+            Trader trader, VerifyingKey key, List<Machine> honest, Supplier<List<AuctionWatch>> auctions, long nowNs) {
         this.trader = trader;
         this.key = key;
         this.honest = honest;
@@ -48,7 +49,8 @@ public final class RollWatch {
 
     /** @param shown the leaves of the entries that this extract and the trader's earlier ones have shown */
     public void require(Extract extract, Set<Digest> shown) {
-        EXTRACTS_ARE_CURRENT.require(!revoked || extract.own().isEmpty(), () -> "a revoked key reads " + trader.account());
+        EXTRACTS_ARE_CURRENT.require(
+                !revoked || extract.own().isEmpty(), () -> "a revoked key reads " + trader.account());
         Schedule schedule = extract.schedule();
         EXTRACTS_ARE_CURRENT.require(
                 schedule.first() + schedule.auctions().size() >= listed.size(), () -> "an extract lacks an auction");
@@ -56,7 +58,8 @@ public final class RollWatch {
 
         for (Own.Holding holding : extract.holdings()) {
             auctions.get().stream()
-                    .filter(auction -> auction.sale().id().equals(holding.cursor().auction()))
+                    .filter(auction ->
+                            auction.sale().id().equals(holding.cursor().auction()))
                     .flatMap(auction -> auction.confirmed(atNs -> atNs < askedNs || isThrough(extract, atNs)))
                     .filter(bid -> bid.shard() == trader.shard()
                             && holding.keys().all().contains(bid.entry().key(0)))
@@ -69,7 +72,8 @@ public final class RollWatch {
     private void requireNoEarlier(AuctionInfo info) {
         AuctionInfo before = listed.getOrDefault(info.id(), info);
         EXTRACTS_ARE_CURRENT.require(
-                info.stage().compareTo(before.stage()) >= 0 && info.withdrawnLots().containsAll(before.withdrawnLots()),
+                info.stage().compareTo(before.stage()) >= 0
+                        && info.withdrawnLots().containsAll(before.withdrawnLots()),
                 () -> "an extract has " + info + " after " + before);
     }
 
