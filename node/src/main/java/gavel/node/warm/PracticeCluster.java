@@ -24,12 +24,14 @@ import java.util.stream.Stream;
 import org.slf4j.helpers.NOPLoggerFactory;
 
 /**
- * Three real validators inside this JVM, with keys that are made for the occasion and stores in memory. They listen on
+ * Four real validators inside this JVM, with keys that are made for the occasion and stores in memory. They listen on
  * the loopback alone, log nothing, and know nothing of the real cluster.
  */
 final class PracticeCluster implements AutoCloseable {
-    private static final int VALIDATORS = 3;
-    private static final int QUORUM = 2;
+    /** The fewest with which keys have witnesses, and some validator is outside every quorum. */
+    private static final int VALIDATORS = 4;
+
+    private static final int QUORUM = 3;
     private static final int MOST_TRIES = 5;
     private static final String LOOPBACK = "127.0.0.1";
 

@@ -1,5 +1,9 @@
 package gavel.node.warm;
 
+import static gavel.node.warm.PracticeEntries.DEPOSIT_CENTS;
+import gavel.protocol.market.Product;
+import gavel.protocol.market.MarketRules;
+import gavel.client.Fate;
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
@@ -43,8 +47,8 @@ import java.util.stream.Stream;
 
 /**
  * The exchange and the traders of the practice auctions. The JVM throws compiled code away when it takes a branch for
- * the first time, so they do a little of all that a real day has: bursts, ties, changes, withdrawals, reads,
- * resends, forgeries and late bids.
+ * the first time, so they do a little of all that a real day has: bursts, books, megawatts, credit
+ * limits, reads, resends, late bids and a validator that has gone.
  */
 final class PracticeMarket implements AutoCloseable {
     /** Code that runs once for each account or lot at a close is compiled only after some thousands of them. */
@@ -62,7 +66,9 @@ final class PracticeMarket implements AutoCloseable {
     /** In this last part of a full auction every request is a burst, so that batches and jobs fill as at a real peak. */
     private static final Duration PEAK = Duration.ofMillis(700);
 
-    private static final Duration LATE = Duration.ofMillis(100);
+    /** Long enough for late bids to come both before the cut and after it. */
+    private static final Duration LATE = Duration.ofMillis(600);
+
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int POLL_MS = 100;
 
@@ -70,13 +76,12 @@ final class PracticeMarket implements AutoCloseable {
     private static final int REQUESTS_PER_NEWCOMER = 20;
     private static final int REQUESTS_PER_READ = 10;
     private static final int REQUESTS_PER_MS = 2;
-    private static final int SEALED_TOGETHER = 256;
-    /** A request goes only when another is answered, and is never hedged or retried, so the machine sets the pace. */
+    private static final int REQUESTS_PER_BOOK = 40;
+    /** A request goes only when another is answered, so the machine sets the pace. */
     private static final int MOST_UNANSWERED = 256;
 
     private static final int FULL_PAUSE_MS = 5;
 
-    private static final int DEPOSIT_CENTS = 1_000;
 
     private final Cluster cluster;
     private final Network network;
@@ -93,11 +98,14 @@ final class PracticeMarket implements AutoCloseable {
     private final AtomicInteger unanswered = new AtomicInteger();
     private final AtomicInteger acknowledged = new AtomicInteger();
     private final AtomicInteger entriesRead = new AtomicInteger();
-    private long lines;
+
+    /** Those that still run are the first so many. */
+    private int validators;
 
     /** {@code giveWay} runs often, and throws if the practice must stop. */
     PracticeMarket(Cluster cluster, SigningKey exchangeKey, Runnable giveWay) {
         this.cluster = cluster;
+        this.validators = cluster.size();
         this.network = new Network(cluster);
         this.overHttp = new HttpTraders(cluster);
         this.client = network.client();
@@ -120,19 +128,24 @@ final class PracticeMarket implements AutoCloseable {
     }
 
     /** Holds a small auction, from its listing to the reading of its result. */
-    void holdSmall(String name) throws InterruptedException, ExecutionException, TimeoutException {
-        hold(name, FEW_LOTS, Duration.ZERO, CLIENTS);
+    void holdSmall(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
+        hold(name, rules, FEW_LOTS, Duration.ZERO, CLIENTS);
     }
 
     /** The same with as many lots as a real day, a peak before the close, and a crowd of readers. */
-    void holdFull(String name) throws InterruptedException, ExecutionException, TimeoutException {
-        hold(name, MANY_LOTS, PEAK, READINGS);
+    void holdFull(String name, MarketRules rules) throws InterruptedException, ExecutionException, TimeoutException {
+        hold(name, rules, MANY_LOTS, PEAK, READINGS);
+    }
+
+    /** Sends nothing more to the last validator. */
+    void doWithoutTheLast() {
+        validators--;
     }
 
     /** Bids for as long as {@code more} holds, in an auction that never gets to its close. */
     void tradeWhile(BooleanSupplier more) throws InterruptedException, ExecutionException, TimeoutException {
         List<Client> traders = connect();
-        Listing listing = list("unfinished", FEW_LOTS, LONG);
+        Listing listing = list("unfinished", MarketRules.DEFAULT, FEW_LOTS, LONG);
         // A reader whose waits run out, as those of a real morning do.
         for (int validator = 1; validator <= cluster.size(); validator++) {
             var _ = client.reader().resultFrom(validator, listing.id(cluster));
@@ -157,25 +170,33 @@ final class PracticeMarket implements AutoCloseable {
         overHttp.close();
     }
 
-    private void hold(String name, int lots, Duration peak, int readings)
+    private void hold(String name, MarketRules rules, int lots, Duration peak, int readings)
             throws InterruptedException, ExecutionException, TimeoutException {
         // As monitoring does, over HTTP/1.1.
         Probe.ask(cluster, 1, 0);
         List<Client> traders = connect();
-        Listing listing = list(name, lots, SHORT);
-        bid(listing, traders, () -> Times.nowNs() < listing.closeNs() + LATE.toNanos(), peak);
+        Listing listing = list(name, rules, lots, SHORT);
         Digest auction = listing.id(cluster);
-        await(Futures.all(Stream.generate(() -> anyOf(traders)
-                        .reader()
-                        .lots(auction, dice.ints(LOTS_READ, 0, lots).boxed().toList()))
-                .limit(readings)
-                .toList()));
+        CompletableFuture<AuctionInfo> listed = client.reader().auction(auction.toString());
+        await(listed);
+        bid(listing, traders, () -> Times.nowNs() < listing.closeNs(), peak);
+        CompletableFuture<?> read = Futures.all(Stream.generate(() -> readResult(anyOf(traders), listed.join(), lots)).limit(readings).toList());
+        bid(listing, traders, () -> Times.nowNs() < listing.closeNs() + LATE.toNanos(), Duration.ZERO);
+        await(read);
         await(client.reader().result(auction));
         traders.forEach(Client::close);
     }
 
+    private CompletableFuture<Object> readResult(Client trader, AuctionInfo auction, int lots) {
+        int account = dice.nextInt(ACCOUNTS);
+        CompletableFuture<?> answer = oneIn(4)
+                ? trader.reader().lots(auction.id(), dice.ints(LOTS_READ, 0, lots).boxed().toList())
+                : trader.reader().as(bidders.get(account).key()).wins(auction, "trader-" + account);
+        return answer.thenApply(Object.class::cast);
+    }
+
     private List<Client> connect() throws InterruptedException, ExecutionException, TimeoutException {
-        List<Client> traders = Stream.generate(() -> network.client(cluster.size()))
+        List<Client> traders = Stream.generate(() -> network.client(validators))
                 .limit(CLIENTS)
                 .toList();
         for (Client trader : traders) {
@@ -184,13 +205,17 @@ final class PracticeMarket implements AutoCloseable {
         return traders;
     }
 
-    private Listing list(String name, int lots, Duration bidding)
+    /** Under any but the default rules, most lots are divisible. */
+    private Listing list(String name, MarketRules rules, int lots, Duration bidding)
             throws InterruptedException, ExecutionException, TimeoutException {
         Listing listing = new Listing(
                 name,
                 Times.nowNs() + bidding.toNanos(),
+                rules,
                 IntStream.range(0, lots)
-                        .mapToObj(lot -> Listing.Lot.named("lot-" + lot))
+                        .mapToObj(lot -> rules.equals(MarketRules.DEFAULT) || oneIn(8)
+                                ? Listing.Lot.named("lot-" + lot)
+                                : Listing.Lot.named("lot-" + lot).with(Product.megawatts(1 + dice.nextInt(4 * PracticeEntries.MOST_MW), 15)))
                         .toList());
         await(exchange.list(listing, Collections.nCopies(lots, new Money(DEPOSIT_CENTS / 2))));
         return listing;
@@ -205,6 +230,7 @@ final class PracticeMarket implements AutoCloseable {
                 .map(trader -> trader.bidding(auction, listing.closeNs(), 0))
                 .toList();
         Linker linker = new Linker(_ -> true);
+        PracticeEntries entries = new PracticeEntries(cluster, listing);
         List<Prepared> prepared = List.of();
         Entries sealed = Entries.NONE;
         int next = 0;
@@ -214,14 +240,12 @@ final class PracticeMarket implements AutoCloseable {
                 boolean atPeak = listing.closeNs() - Times.nowNs() < peak.toNanos() && peak.isPositive();
                 boolean burst = atPeak || (next == sealed.count() && oneIn(8));
                 if (next == sealed.count()) {
-                    prepared = seal(
-                            auction,
-                            listing.lots().size(),
-                            burst && !atPeak && oneIn(2) ? List.of(bidders.getLast()) : bidders);
+                    List<Sealer.Bidder> from = burst && oneIn(atPeak ? 8 : 2) ? List.of(bidders.getLast()) : bidders;
+                    prepared = entries.prepare(from);
                     if (!oneIn(3)) {
                         prepared.forEach(linker::link);
                     }
-                    sealed = withOneForged(Prepared.signed(prepared));
+                    sealed = entries.spoil(prepared, from);
                     next = 0;
                 }
                 int end = burst ? sealed.count() : next + 1;
@@ -233,6 +257,9 @@ final class PracticeMarket implements AutoCloseable {
                         (receipt, at) -> linker.acknowledged(sent.get(at), receipt));
                 if (oneIn(50)) {
                     send(auction, anyOf(biddings), sealed.only(dice.nextInt(end)), (_, _) -> {});
+                }
+                if (listing.hasDivisibleLots() && oneIn(atPeak ? 2 : REQUESTS_PER_BOOK)) {
+                    sendBook(auction, anyOf(biddings), entries.book(anyOf(bidders)));
                 }
                 if (oneIn(REQUESTS_PER_NEWCOMER)) {
                     replaceNewcomer();
@@ -272,61 +299,41 @@ final class PracticeMarket implements AutoCloseable {
         return unanswered.get() < MOST_UNANSWERED;
     }
 
-    private List<Prepared> seal(Digest auction, int lots, List<Sealer.Bidder> from) {
-        List<Sealer.Value> values = new ArrayList<>();
-        while (values.size() < SEALED_TOGETHER) {
-            values.add(values.isEmpty() || !oneIn(8) ? newBid(lots, anyOf(from)) : change(anyOf(values)));
-        }
-        return new Sealer(cluster, auction).prepare(values, false, secure);
-    }
-
-    private Entries withOneForged(Entries sound) {
-        byte[] bytes = sound.bytes().clone();
-        int forged = dice.nextInt(SEALED_TOGETHER);
-        boolean inBody = sound.isSealed(forged) && oneIn(2);
-        bytes[forged * Entries.SIZE + (inBody ? Entries.BODY_AT : Entries.SIGNATURE_AT)] ^= 1;
-        return new Entries(bytes);
-    }
-
-    private Sealer.Value newBid(int lots, Sealer.Bidder bidder) {
-        return Sealer.Value.bid(
-                bidder,
-                dice.nextInt(oneIn(4) ? FEW_LOTS / 10 : lots),
-                Line.numbered(++lines),
-                Revision.at(Times.nowNs()),
-                Entries.NO_MARK,
-                price(),
-                new Money(DEPOSIT_CENTS));
-    }
-
-    /** A withdrawal, the same value again or a new price. Its revision may be below the old one's, or equal to it. */
-    private Sealer.Value change(Sealer.Value old) {
-        Revision revision = new Revision(old.revision().value() + dice.nextInt(-1, 4));
-        Optional<Money> amount = oneIn(3) ? Optional.empty() : oneIn(2) ? old.amount() : Optional.of(price());
-        Money deposit = new Money(amount.isPresent() ? DEPOSIT_CENTS : 0);
-        return new Sealer.Value(old.bidder(), old.lot(), old.line(), revision, old.mark(), amount, deposit);
-    }
-
-    private Money price() {
-        return new Money(10L * dice.nextInt(DEPOSIT_CENTS / 10 + 3));
+    private void sendBook(Digest auction, Bidding bidding, Sealer.SealedSet book) {
+        send(auction, bidding, book.members(), (_, at) -> {
+            if (at == book.members().count() - 1) {
+                var _ = bidding.post(1, book.commit());
+            }
+        });
     }
 
     private void send(Digest auction, Bidding bidding, Entries entries, ObjIntConsumer<Receipt> onReceipt) {
         unanswered.incrementAndGet();
-        // Bursts all go to one lane, which so fills a chunk early.
-        int validator = entries.count() > 1 ? 1 : 1 + dice.nextInt(cluster.size());
-        var _ = (oneIn(4) ? overHttp.post(validator, auction, entries) : bidding.post(validator, entries))
-                .thenAccept(reply -> {
-                    if (reply.answers().getFirst() instanceof Answers.Acknowledged) {
-                        acknowledged.incrementAndGet();
-                    }
+        var _ = (entries.count() == 1 && oneIn(2) ? deliver(bidding, entries) : post(auction, bidding, entries))
+                .thenAccept(receipts -> {
+                    acknowledged.addAndGet(receipts.getFirst().isPresent() ? 1 : 0);
                     for (int i = 0; i < entries.count(); i++) {
-                        if (reply.answers().get(i) instanceof Answers.Acknowledged answer) {
-                            onReceipt.accept(reply.receipt(answer), i);
-                        }
+                        int at = i;
+                        receipts.get(at).ifPresent(receipt -> onReceipt.accept(receipt, at));
                     }
                 })
                 .whenComplete((_, _) -> unanswered.decrementAndGet());
+    }
+
+    /** As a real client does, with whatever else that sends. */
+    private static CompletableFuture<List<Optional<Receipt>>> deliver(Bidding bidding, Entries entry) {
+        return bidding.send(entry)
+                .getFirst()
+                .thenApply(fate -> List.of(fate instanceof Fate.Acknowledged(Receipt receipt) ? Optional.of(receipt) : Optional.empty()));
+    }
+
+    private CompletableFuture<List<Optional<Receipt>>> post(Digest auction, Bidding bidding, Entries entries) {
+        // Most bursts go to one lane, which so fills a chunk early.
+        int validator = entries.count() > 1 && !oneIn(3) ? 1 : 1 + dice.nextInt(validators);
+        return (oneIn(3) ? overHttp.post(validator, auction, entries) : bidding.post(validator, entries))
+                .thenApply(reply -> reply.answers().stream()
+                        .map(answer -> answer instanceof Answers.Acknowledged it ? Optional.of(reply.receipt(it)) : Optional.<Receipt>empty())
+                        .toList());
     }
 
     private boolean oneIn(int odds) {

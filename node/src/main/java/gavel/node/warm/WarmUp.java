@@ -1,5 +1,9 @@
 package gavel.node.warm;
 
+import gavel.protocol.market.Disclosure;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Ties;
+import gavel.protocol.market.MarketRules;
 import gavel.core.host.Host;
 import gavel.crypto.field.ShortHashes;
 import gavel.crypto.group.Group;
@@ -39,7 +43,7 @@ public final class WarmUp implements AutoCloseable {
     private static final int MOST_REQUESTS = 30_000;
 
     /** A machine that has served the fewest requests sooner than this goes on towards the most. */
-    private static final Duration SPARE = Duration.ofSeconds(40);
+    private static final Duration SPARE = Duration.ofSeconds(55);
 
     /** Ends the bidding on a machine that gets nowhere. */
     private static final Duration BACKSTOP = Duration.ofMinutes(3);
@@ -49,6 +53,8 @@ public final class WarmUp implements AutoCloseable {
      * The JVM raises its thresholds while methods wait to be compiled, and drops those that have stopped running.
      */
     private static final int NICENESS = 12;
+
+    private static final MarketRules BOOKS = new MarketRules(Ties.EQUAL, Collateral.LIMIT);
 
     private final Monitor monitor;
     private final BiFunction<Seat, Host, Host> wrap;
@@ -142,18 +148,24 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
-    /** The first close shows the JVM its branches before much is compiled, and the later ones get that code compiled. */
+    /** The first closes show the JVM its branches before much is compiled, and the later ones get that code compiled. */
     private int practise() throws IOException, InterruptedException, ExecutionException, TimeoutException {
         long startNs = System.nanoTime();
         try (PracticeCluster cluster = PracticeCluster.start(wrap);
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
             market.enrol();
-            market.holdSmall("first");
+            market.holdSmall("first", MarketRules.DEFAULT);
+            market.holdSmall("confidential", new MarketRules(Ties.EARLIEST, Collateral.DEPOSIT, Disclosure.CONFIDENTIAL));
             market.tradeWhile(() -> market.acknowledged() < FEWEST_REQUESTS && wantsMore(market, startNs));
-            int round = 0;
-            do {
-                market.holdFull("full-" + ++round);
-            } while (wantsMore(market, startNs));
+            market.holdFull("books", BOOKS);
+            market.holdFull("whole", MarketRules.DEFAULT);
+            for (int round = 1; wantsMore(market, startNs); round++) {
+                if (round == 3) {
+                    market.doWithoutTheLast();
+                    cluster.nodes().getLast().close();
+                }
+                market.holdFull("further-" + round, round % 2 == 0 ? MarketRules.DEFAULT : BOOKS);
+            }
             return market.acknowledged();
         }
     }

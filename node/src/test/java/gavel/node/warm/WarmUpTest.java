@@ -1,5 +1,8 @@
 package gavel.node.warm;
 
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Ties;
+import gavel.protocol.market.MarketRules;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,11 +32,27 @@ class WarmUpTest {
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
                 Network network = new Network(cluster.cluster())) {
             market.enrol();
-            market.holdFull("first");
+            market.holdFull("first", MarketRules.DEFAULT);
 
             var reader = network.client().reader();
             var result = reader.result(reader.auction("first").join().id()).join();
             assertThat(result.result().lots()).hasSize(2_000);
+        }
+    }
+
+    @Test
+    void booksOfMegawattsAreClearedWithAValidatorGone() throws Exception {
+        try (PracticeCluster cluster = PracticeCluster.start((_, host) -> host);
+                PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), () -> {});
+                Network network = new Network(cluster.cluster())) {
+            market.enrol();
+            market.doWithoutTheLast();
+            cluster.nodes().getLast().close();
+            market.holdSmall("books", new MarketRules(Ties.EQUAL, Collateral.LIMIT));
+
+            var reader = network.client().reader();
+            var result = reader.result(reader.auction("books").join().id()).join();
+            assertThat(result.result().lots()).anyMatch(lot -> lot.cleared().filter(it -> it.soldMw() > 0).isPresent());
         }
     }
 
