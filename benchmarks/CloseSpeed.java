@@ -332,12 +332,7 @@ public class CloseSpeed {
             }
         }
 
-        /** With 7 gone, receipts leave nothing in the last seconds. */
-        @Override
-        public int spareWorkers() {
-            return Integer.getInteger("gone", 0) > 0 && nowNs > CLOSE_NS - 3_000 * MS ? 0 : 1;
-        }
-
+        @Override public int spareWorkers() { return 1; }
         @Override public long wallNs() { return nowNs; }
 
         @Override public long monotonicNs() { return nowNs; }

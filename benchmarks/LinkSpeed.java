@@ -64,7 +64,11 @@ public class LinkSpeed {
             HeadTable table = HeadTable.of(List.of(batches), _ -> false);
             long filedNs = cpuNs();
             Unwinding links = new Unwinding(table, 0);
-            jobs.forEach(links::follow);
+            for (Map<ChunkId, OpenedHeads> job : jobs) {
+                links.begin(job);
+                links.takeTurn(false);
+            }
+            links.follow(Map.of());
             Opened opened = links.opened();
             System.out.printf("%d heads: filed in %d ms, followed in %d ms%n", heads.size(), (filedNs - beganNs) / 1_000_000, (cpuNs() - filedNs) / 1_000_000);
             long sum = 0;

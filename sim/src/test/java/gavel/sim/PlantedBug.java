@@ -387,9 +387,7 @@ record PlantedBug(String name, String symptom, Optional<Scene> scene, String day
                     .in(
                             "protocol.opening.EvidenceCheck",
                             "unwinding.follow(Map.of(id, opened));",
-                            "unwinding.begin(id, opened, new java.util.ArrayList<>());")
-                    .in("protocol.opening.Unwinding", "private void begin(ChunkId", "void begin(ChunkId")
-                    .in("protocol.opening.Unwinding", "private record Reached", "record Reached"),
+                            "unwinding.begin(Map.of(id, opened));"),
             bug("a share route that checks no proof", ANSWERS_VERIFY + ": .* valid proofs")
                     .on(Scene.REOPENED)
                     .in("protocol.opening.LotShares", "return Chunk.check(cluster.key(), auction, all());", """

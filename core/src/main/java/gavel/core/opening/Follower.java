@@ -49,11 +49,11 @@ final class Follower {
             return Optional.empty();
         }
         waiting.addAll(parts.chunks().takeNewlyOpen());
-        for (int task = 0; task < parts.self().host().workers() && !waiting.isEmpty(); task++) {
+        for (int task = 0; task < parts.self().host().workers() && hasWork(links); task++) {
             add(task, () -> follow(links));
         }
         if (running > 0
-                || !waiting.isEmpty()
+                || !waiting.isEmpty() || links.needsTurn(true)
                 || !parts.chunks().allOpen()
                 || parts.blinds().open().isEmpty()) {
             return Optional.empty();
@@ -62,8 +62,12 @@ final class Follower {
         return Optional.of(links.opened());
     }
 
+    private boolean hasWork(Unwinding links) {
+        return !waiting.isEmpty() || links.needsTurn(parts.chunks().allOpen());
+    }
+
     private Optional<Job<?>> follow(Unwinding links) {
-        if (waiting.isEmpty()) {
+        if (!hasWork(links)) {
             return Optional.empty();
         }
         Map<ChunkId, OpenedHeads> taken = new HashMap<>();
@@ -73,9 +77,11 @@ final class Follower {
             heads += state.headCount(parts.heads());
         }
         running++;
+        boolean isLast = parts.chunks().allOpen() && waiting.isEmpty();
         return Jobs.job(
                 () -> {
-                    links.follow(taken);
+                    links.begin(taken);
+links.takeTurn(isLast);
                     return taken;
                 },
                 _ -> {

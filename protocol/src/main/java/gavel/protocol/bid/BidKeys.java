@@ -13,11 +13,11 @@ public final class BidKeys {
     private final long[] low = new long[LANES];
     private final int[] startsOfU = new int[LANES];
 
-    /** Sets a lane to follow a link, given the start of its target's u. */
-    public void set(int lane, BidKey key, Link link, int startOfU) {
-        linkMasks.set(lane, key.high(), key.low(), link.position());
-        high[lane] = link.high();
-        low[lane] = link.low();
+    /** Sets a lane to follow a {@link Link}, given the key of the bid that has it and the start of its target's u. */
+    public void set(int lane, long keyHigh, long keyLow, long position, long linkHigh, long linkLow, int startOfU) {
+        linkMasks.set(lane, keyHigh, keyLow, position);
+        high[lane] = linkHigh;
+        low[lane] = linkLow;
         startsOfU[lane] = startOfU;
     }
 
@@ -32,9 +32,13 @@ public final class BidKeys {
         bodyMasks.hash(count);
     }
 
-    /** The target's. */
-    public BidKey key(int lane) {
-        return new BidKey(high[lane], low[lane]);
+    /** Of the target's key. */
+    public long high(int lane) {
+        return high[lane];
+    }
+
+    public long low(int lane) {
+        return low[lane];
     }
 
     /** What the target hides, given its body as four words. */

@@ -50,7 +50,9 @@ final class LinkRows {
 
     // By page.
     private Lane[] lanes = {};
+    private int[] laneNumbers = {};
     private int[] firstPlaces = {};
+    private long[] laneStarts = {};
 
     private int pages;
     private final PagedRows words;
@@ -66,9 +68,13 @@ final class LinkRows {
             lane.pages = page < lane.pages.length ? lane.pages : Arrays.copyOf(lane.pages, 2 * page + 1);
             if (pages == lanes.length) {
                 lanes = Arrays.copyOf(lanes, 2 * pages + 1);
-                firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
+                laneNumbers = Arrays.copyOf(laneNumbers, lanes.length);
+firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
+laneStarts = Arrays.copyOf(laneStarts, lanes.length);
             }
             lanes[pages] = lane;
+laneNumbers[pages] = lane.number;
+laneStarts[pages] = Link.position(lane.id, 0);
             firstPlaces[pages] = lane.length;
             lane.pages[page] = pages++;
         }
@@ -95,6 +101,15 @@ final class LinkRows {
 
     Lane lane(int row) {
         return lanes[row / PAGE_ROWS];
+    }
+
+    int laneNumber(int row) {
+        return laneNumbers[row / PAGE_ROWS];
+    }
+
+    /** Of a row that a link can name. */
+    long position(int row) {
+        return laneStarts[row / PAGE_ROWS] + place(row);
     }
 
     int place(int row) {
@@ -142,13 +157,9 @@ final class LinkRows {
         return (int) (get(row, U_AND_KEY) >> Integer.SIZE);
     }
 
-    Content open(int row, BidKey key) {
-        return Content.decode(key.mask(startOfU(row), body(row).bytes()));
-    }
-
-    /** A row's link, given the position that it names. */
-    Link link(int row, long position) {
-        return new Link(position, get(row, MASKED_KEY), get(row, MASKED_KEY + 1));
+    /** One of the two words of the key in a row's link. */
+    long maskedKey(int row, int word) {
+        return get(row, MASKED_KEY + word);
     }
 
     private long get(int row, int word) {

@@ -1,5 +1,7 @@
 package gavel.protocol.opening;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static gavel.protocol.opening.LinkRows.NONE;
 
 import gavel.protocol.bid.Amounts;
@@ -25,8 +27,11 @@ import java.util.stream.Collectors;
  */
 public final class Unwinding {
 
-    /** A row that has opened, and whose link decides another. */
-    private record Reached(int row, BidKey key) {}
+    /** A turn follows about so many links, which take some milliseconds. */
+    private static final int LINKS_IN_A_TURN = 32_768;
+
+    /** The chains that no thread has. */
+    private final Queue<Chain> chains = new ConcurrentLinkedQueue<>();
 
     private final AtomicLong touched = new AtomicLong();
     private final HeadTable table;
@@ -56,14 +61,55 @@ public final class Unwinding {
         return heads;
     }
 
-    /** The more heads it is given, the less each link costs. */
+    /** Takes these heads, and follows all that no other thread is following. */
     public void follow(Map<ChunkId, OpenedHeads> chunks) {
-        List<Reached> reached = new ArrayList<>();
-        chunks.forEach((chunk, opened) -> begin(chunk, opened, reached));
-        followChains(reached.iterator());
+        begin(chunks);
+        while (needsTurn(true)) {
+            takeTurn(true);
+        }
     }
 
-    private void begin(ChunkId chunk, OpenedHeads opened, List<Reached> chains) {
+    /** Takes these heads, and leaves their links for later turns. */
+    public void begin(Map<ChunkId, OpenedHeads> chunks) {
+        chunks.forEach(this::begin);
+    }
+
+    /** Whether such a {@link #takeTurn turn} has anything to do. */
+    public boolean needsTurn(boolean evenFew) {
+        return chains.stream().limit(fewest(evenFew)).count() == fewest(evenFew);
+    }
+
+    /**
+     * Follows some links, a step along each of many chains at a time. One chain alone would wait for the memory at every
+     * link, and would leave a vector nearly empty.
+     *
+     * @param evenFew false if more heads will come, so that the last few chains should wait for their company
+     */
+    public void takeTurn(boolean evenFew) {
+        BidKeys keys = new BidKeys();
+        Chain[] lanes = new Chain[BidKeys.LANES];
+        int[] ahead = new int[lanes.length];
+        int count = 0;
+        for (int links = 0; links < LINKS_IN_A_TURN; links += count + 1) {
+            for (Chain next; count < lanes.length && (next = chains.poll()) != null; ) {
+                if (next.begin()) {
+                    lanes[count++] = next;
+                }
+            }
+            if (count < fewest(evenFew)) {
+                break;
+            }
+            touchAhead(lanes, count, ahead);
+            count = step(keys, lanes, count);
+        }
+        chains.addAll(Arrays.asList(lanes).subList(0, count));
+    }
+
+    private static int fewest(boolean evenFew) {
+ return evenFew ? 1 : BidKeys.LANES / 2;
+ }
+
+    private void begin(ChunkId chunk, OpenedHeads opened) {
         List<OpenedHeads.Head> all = opened.all();
         Lane lane = chunk.lane().map(table.lanes::get).orElse(null);
         int[] positions = heads.needless(chunk)
@@ -73,7 +119,7 @@ public final class Unwinding {
             if (lane == null) {
                 reserves[place] = all.get(i).content().cents();
             } else {
-                begin(lane.row(place), all.get(i), chains);
+                begin(lane.row(place), all.get(i));
             }
         }
     }
@@ -87,92 +133,47 @@ public final class Unwinding {
                 reserves);
     }
 
-    private void begin(int row, OpenedHeads.Head head, List<Reached> chains) {
+    private void begin(int row, OpenedHeads.Head head) {
         if (put(row, head.content()) && head.key().isPresent()) {
-            if (table.isInSet(row)) {
-                followSet(row, head.key().get());
-            } else if (rows.next(row) != NONE) {
-                chains.add(new Reached(row, head.key().get()));
-            }
+            BidKey key = head.key().get();
+            chains.add(table.isInSet(row) ? new Chain.OfMembers(table, row, key) : new Chain.OfBids(rows, row, key));
         }
-    }
-
-    /** A step along each in turn. One chain alone would wait for the memory at every link, and these wait together. */
-    private void followChains(Iterator<Reached> heads) {
-        BidKeys keys = new BidKeys();
-        int[] targets = new int[BidKeys.LANES];
-        for (int count = 0; count > 0 || heads.hasNext(); count = step(keys, targets, count)) {
-            for (; count < targets.length && heads.hasNext(); count++) {
-                Reached head = heads.next();
-                targets[count] = aim(keys, count, head.row(), head.key());
-            }
-        }
-    }
-
-    /** Sets a lane to follow this row's link, and returns its target. */
-    private int aim(BidKeys keys, int lane, int row, BidKey key) {
-        int target = rows.next(row);
-        keys.set(
-                lane,
-                key,
-                rows.link(row, Link.position(rows.lane(target).id, rows.place(target))),
-                rows.startOfU(target));
-        return target;
     }
 
     /** Returns how many chains go on, which it leaves in the first lanes. */
-    private int step(BidKeys keys, int[] targets, int count) {
-        touchNext(targets, count);
+    private int step(BidKeys keys, Chain[] lanes, int count) {
+        for (int lane = 0; lane < count; lane++) {
+            lanes[lane].aim(keys, lane);
+        }
         keys.follow(count);
         int left = 0;
         for (int lane = 0; lane < count; lane++) {
-            int row = targets[lane];
-            if (put(row, keys.open(lane, rows.body(row))) && rows.next(row) != NONE) {
-                targets[left] = aim(keys, left, row, keys.key(lane));
-                left++;
+            Chain chain = lanes[lane];
+            if (chain.advance(put(chain.target, keys.open(lane, rows.body(chain.target))), keys.high(lane), keys.low(lane))) {
+                lanes[left++] = chain;
             }
         }
         return left;
     }
 
-    private void touchNext(int[] targets, int count) {
-        int[] next = new int[count];
+    /** Short loops keep the most reads in flight. */
+    private void touchAhead(Chain[] lanes, int count, int[] ahead) {
         for (int lane = 0; lane < count; lane++) {
-            next[lane] = Math.max(0, rows.next(targets[lane]));
+            ahead[lane] = lanes[lane].ahead();
         }
-        // Short loops keep the most reads in flight.
         long sum = 0;
-        for (int row : next) {
-            sum += rows.touch(row);
+        for (int lane = 0; lane < count; lane++) {
+            sum += rows.touch(ahead[lane]);
         }
-        for (int row : next) {
-            sum += cents[rows.lane(row).number][rows.place(row)];
+        for (int lane = 0; lane < count; lane++) {
+            sum += cents[rows.laneNumber(ahead[lane])][rows.place(ahead[lane])];
         }
         touched.setPlain(sum);
     }
 
-    /** From the highest index down. A key is tried on every entry at an index, and the first that it opens gives the next. */
-    private void followSet(int commit, BidKey commitsKey) {
-        long[] byIndex = table.membersOf(commit)
-                .mapToLong(member -> (long) rows.from(member) << Integer.SIZE | member)
-                .sorted()
-                .toArray();
-        BidKey key = commitsKey.follow(rows.link(commit, Link.NO_POSITION));
-        for (int at = byIndex.length - 1; at >= 0; ) {
-            int first = NONE;
-            for (int index = rows.from((int) byIndex[at]); at >= 0 && rows.from((int) byIndex[at]) == index; at--) {
-                int member = (int) byIndex[at];
-                if (put(member, rows.open(member, key)) && (first == NONE || rows.isBefore(member, first))) {
-                    first = member;
-                }
-            }
-            key = first == NONE ? key : key.follow(rows.link(first, Link.NO_POSITION));
-        }
-    }
-
     /** Returns whether it has opened. */
     private boolean put(int row, Content content) {
-        int lane = rows.lane(row).number;
+        int lane = rows.laneNumber(row);
         cents[lane][rows.place(row)] = content.cents();
         // Most days have no quantities, and each write misses the cache.
         if (content.megawatts() != 0) {
