@@ -61,11 +61,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.*;
 
 /**
- * The standard day's close on 21 modelled machines 20 ms apart, which takes a few real cores and a heap of 9 GB. The opening
+ * The standard day's close on 21 modelled machines 20 ms apart, which takes a few real cores and a heap of 16 GB. The opening
  * and the tally are the real ones, and each event and job takes its real processor time. The lanes, the log, the disk and the
  * network are models, and the code is warm, so this compares versions and does not replace a rehearsal.
  *
- * <pre>java -Xmx9g --add-modules=jdk.incubator.vector -cp 'target/gavel/lib/*' benchmarks/CloseSpeed.java</pre>
+ * <pre>java -Xmx16g --add-modules=jdk.incubator.vector -cp 'target/gavel/lib/*' benchmarks/CloseSpeed.java</pre>
  *
  * <p>Properties: {@code scale}, {@code seed}, {@code links}, {@code seconds} (of the day's end, to run only those), {@code gone}
  * (validators that stop 3 s before the close) and {@code slow} (those that get a third of their speed).
