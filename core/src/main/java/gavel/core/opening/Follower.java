@@ -53,7 +53,8 @@ final class Follower {
             add(task, () -> follow(links));
         }
         if (running > 0
-                || !waiting.isEmpty() || links.needsTurn(true)
+                || !waiting.isEmpty()
+                || links.needsTurn(true)
                 || !parts.chunks().allOpen()
                 || parts.blinds().open().isEmpty()) {
             return Optional.empty();
@@ -81,7 +82,7 @@ final class Follower {
         return Jobs.job(
                 () -> {
                     links.begin(taken);
-links.takeTurn(isLast);
+                    links.takeTurn(isLast);
                     return taken;
                 },
                 _ -> {

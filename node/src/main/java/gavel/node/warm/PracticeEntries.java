@@ -1,5 +1,6 @@
 package gavel.node.warm;
 
+import gavel.client.clock.Times;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -9,7 +10,6 @@ import gavel.protocol.bid.Prepared;
 import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.market.Collateral;
-import gavel.client.clock.Times;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,7 +50,11 @@ final class PracticeEntries {
     Sealer.SealedSet book(Sealer.Bidder bidder) {
         Revision revision = Revision.at(Times.nowNs());
         return sealer.sealBook(
-                Stream.generate(() -> newBid(bidder, revision)).limit(1 + dice.nextInt(SEALED_TOGETHER)).toList(), false, secure);
+                Stream.generate(() -> newBid(bidder, revision))
+                        .limit(1 + dice.nextInt(SEALED_TOGETHER))
+                        .toList(),
+                false,
+                secure);
     }
 
     /** Signs them. One is then forged, and one that has a link has a false one. */
@@ -59,12 +63,18 @@ final class PracticeEntries {
         byte[] bytes = sound.bytes().clone();
         int linking = dice.nextInt(sound.count());
         from.stream()
-                .filter(bidder -> sound.hasLink(linking) && bidder.key().verifyingKey().equals(sound.key(linking)))
+                .filter(bidder ->
+                        sound.hasLink(linking) && bidder.key().verifyingKey().equals(sound.key(linking)))
                 .findAny()
                 .ifPresent(bidder -> {
                     byte[] entry = sound.only(linking).bytes().clone();
                     entry[Entries.SIGNATURE_AT - 1] ^= 1;
-                    System.arraycopy(sealer.sign(entry, List.of(bidder)).bytes(), 0, bytes, linking * Entries.SIZE, Entries.SIZE);
+                    System.arraycopy(
+                            sealer.sign(entry, List.of(bidder)).bytes(),
+                            0,
+                            bytes,
+                            linking * Entries.SIZE,
+                            Entries.SIZE);
                 });
         int forged = dice.nextInt(sound.count());
         boolean inBody = sound.isSealed(forged) && dice.nextBoolean();
@@ -80,7 +90,8 @@ final class PracticeEntries {
     /** A withdrawal, the same value again or a new price. Its revision may be below the old one's, or equal to it. */
     private Sealer.Value change(Sealer.Value old) {
         Revision revision = new Revision(old.revision().value() + dice.nextInt(-1, 4));
-        Optional<Money> amount = dice.nextInt(3) == 0 ? Optional.empty() : dice.nextBoolean() ? old.amount() : Optional.of(price());
+        Optional<Money> amount =
+                dice.nextInt(3) == 0 ? Optional.empty() : dice.nextBoolean() ? old.amount() : Optional.of(price());
         return value(old.bidder(), old.lot(), old.line(), revision, amount);
     }
 
@@ -88,7 +99,8 @@ final class PracticeEntries {
         boolean hasDeposit = amount.isPresent() && listing.market().collateral() == Collateral.DEPOSIT;
         long mark = dice.nextInt(4) == 0 ? dice.nextLong(1, 1_000) : Entries.NO_MARK;
         return new Sealer.Value(bidder, lot, line, revision, mark, amount, new Money(hasDeposit ? DEPOSIT_CENTS : 0))
-                .withMegawatts(amount.isPresent() && listing.lots().get(lot).isDivisible() ? 1 + dice.nextInt(MOST_MW) : 0);
+                .withMegawatts(
+                        amount.isPresent() && listing.lots().get(lot).isDivisible() ? 1 + dice.nextInt(MOST_MW) : 0);
     }
 
     private Money price() {

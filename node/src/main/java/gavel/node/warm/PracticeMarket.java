@@ -1,12 +1,11 @@
 package gavel.node.warm;
 
 import static gavel.node.warm.PracticeEntries.DEPOSIT_CENTS;
-import gavel.protocol.market.Product;
-import gavel.protocol.market.MarketRules;
-import gavel.client.Fate;
+
 import gavel.client.Bidding;
 import gavel.client.Client;
 import gavel.client.Exchange;
+import gavel.client.Fate;
 import gavel.client.Futures;
 import gavel.client.Network;
 import gavel.client.clock.Times;
@@ -18,18 +17,17 @@ import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.bid.Entries;
-import gavel.protocol.bid.Line;
 import gavel.protocol.bid.Linker;
 import gavel.protocol.bid.Prepared;
-import gavel.protocol.bid.Revision;
 import gavel.protocol.bid.Sealer;
 import gavel.protocol.lane.Receipt;
 import gavel.protocol.ledger.Instruction;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Product;
 import gavel.wire.Digest;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -81,7 +79,6 @@ final class PracticeMarket implements AutoCloseable {
     private static final int MOST_UNANSWERED = 256;
 
     private static final int FULL_PAUSE_MS = 5;
-
 
     private final Cluster cluster;
     private final Network network;
@@ -180,7 +177,9 @@ final class PracticeMarket implements AutoCloseable {
         CompletableFuture<AuctionInfo> listed = client.reader().auction(auction.toString());
         await(listed);
         bid(listing, traders, () -> Times.nowNs() < listing.closeNs(), peak);
-        CompletableFuture<?> read = Futures.all(Stream.generate(() -> readResult(anyOf(traders), listed.join(), lots)).limit(readings).toList());
+        CompletableFuture<?> read = Futures.all(Stream.generate(() -> readResult(anyOf(traders), listed.join(), lots))
+                .limit(readings)
+                .toList());
         bid(listing, traders, () -> Times.nowNs() < listing.closeNs() + LATE.toNanos(), Duration.ZERO);
         await(read);
         await(client.reader().result(auction));
@@ -190,15 +189,17 @@ final class PracticeMarket implements AutoCloseable {
     private CompletableFuture<Object> readResult(Client trader, AuctionInfo auction, int lots) {
         int account = dice.nextInt(ACCOUNTS);
         CompletableFuture<?> answer = oneIn(4)
-                ? trader.reader().lots(auction.id(), dice.ints(LOTS_READ, 0, lots).boxed().toList())
+                ? trader.reader()
+                        .lots(
+                                auction.id(),
+                                dice.ints(LOTS_READ, 0, lots).boxed().toList())
                 : trader.reader().as(bidders.get(account).key()).wins(auction, "trader-" + account);
         return answer.thenApply(Object.class::cast);
     }
 
     private List<Client> connect() throws InterruptedException, ExecutionException, TimeoutException {
-        List<Client> traders = Stream.generate(() -> network.client(validators))
-                .limit(CLIENTS)
-                .toList();
+        List<Client> traders =
+                Stream.generate(() -> network.client(validators)).limit(CLIENTS).toList();
         for (Client trader : traders) {
             await(trader.connect(0));
         }
@@ -215,7 +216,8 @@ final class PracticeMarket implements AutoCloseable {
                 IntStream.range(0, lots)
                         .mapToObj(lot -> rules.equals(MarketRules.DEFAULT) || oneIn(8)
                                 ? Listing.Lot.named("lot-" + lot)
-                                : Listing.Lot.named("lot-" + lot).with(Product.megawatts(1 + dice.nextInt(4 * PracticeEntries.MOST_MW), 15)))
+                                : Listing.Lot.named("lot-" + lot)
+                                        .with(Product.megawatts(1 + dice.nextInt(4 * PracticeEntries.MOST_MW), 15)))
                         .toList());
         await(exchange.list(listing, Collections.nCopies(lots, new Money(DEPOSIT_CENTS / 2))));
         return listing;
@@ -324,7 +326,8 @@ final class PracticeMarket implements AutoCloseable {
     private static CompletableFuture<List<Optional<Receipt>>> deliver(Bidding bidding, Entries entry) {
         return bidding.send(entry)
                 .getFirst()
-                .thenApply(fate -> List.of(fate instanceof Fate.Acknowledged(Receipt receipt) ? Optional.of(receipt) : Optional.empty()));
+                .thenApply(fate -> List.of(
+                        fate instanceof Fate.Acknowledged(Receipt receipt) ? Optional.of(receipt) : Optional.empty()));
     }
 
     private CompletableFuture<List<Optional<Receipt>>> post(Digest auction, Bidding bidding, Entries entries) {
@@ -332,7 +335,9 @@ final class PracticeMarket implements AutoCloseable {
         int validator = entries.count() > 1 && !oneIn(3) ? 1 : 1 + dice.nextInt(validators);
         return (oneIn(3) ? overHttp.post(validator, auction, entries) : bidding.post(validator, entries))
                 .thenApply(reply -> reply.answers().stream()
-                        .map(answer -> answer instanceof Answers.Acknowledged it ? Optional.of(reply.receipt(it)) : Optional.<Receipt>empty())
+                        .map(answer -> answer instanceof Answers.Acknowledged it
+                                ? Optional.of(reply.receipt(it))
+                                : Optional.<Receipt>empty())
                         .toList());
     }
 

@@ -1,9 +1,5 @@
 package gavel.node.warm;
 
-import gavel.protocol.market.Disclosure;
-import gavel.protocol.market.Collateral;
-import gavel.protocol.market.Ties;
-import gavel.protocol.market.MarketRules;
 import gavel.core.host.Host;
 import gavel.crypto.field.ShortHashes;
 import gavel.crypto.group.Group;
@@ -11,6 +7,10 @@ import gavel.node.Seat;
 import gavel.node.host.Niceness;
 import gavel.node.watch.Monitor;
 import gavel.node.watch.Warmth;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.Disclosure;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Ties;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -155,7 +155,8 @@ public final class WarmUp implements AutoCloseable {
                 PracticeMarket market = new PracticeMarket(cluster.cluster(), cluster.exchange(), this::giveWay)) {
             market.enrol();
             market.holdSmall("first", MarketRules.DEFAULT);
-            market.holdSmall("confidential", new MarketRules(Ties.EARLIEST, Collateral.DEPOSIT, Disclosure.CONFIDENTIAL));
+            market.holdSmall(
+                    "confidential", new MarketRules(Ties.EARLIEST, Collateral.DEPOSIT, Disclosure.CONFIDENTIAL));
             market.tradeWhile(() -> market.acknowledged() < FEWEST_REQUESTS && wantsMore(market, startNs));
             market.holdFull("books", BOOKS);
             market.holdFull("whole", MarketRules.DEFAULT);

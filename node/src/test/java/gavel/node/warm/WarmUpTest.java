@@ -1,8 +1,5 @@
 package gavel.node.warm;
 
-import gavel.protocol.market.Collateral;
-import gavel.protocol.market.Ties;
-import gavel.protocol.market.MarketRules;
 import static gavel.node.LocalRoster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +11,9 @@ import gavel.node.watch.Probe;
 import gavel.node.watch.Warmth;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
+import gavel.protocol.market.Collateral;
+import gavel.protocol.market.MarketRules;
+import gavel.protocol.market.Ties;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +52,8 @@ class WarmUpTest {
 
             var reader = network.client().reader();
             var result = reader.result(reader.auction("books").join().id()).join();
-            assertThat(result.result().lots()).anyMatch(lot -> lot.cleared().filter(it -> it.soldMw() > 0).isPresent());
+            assertThat(result.result().lots())
+                    .anyMatch(lot -> lot.cleared().filter(it -> it.soldMw() > 0).isPresent());
         }
     }
 

@@ -39,7 +39,14 @@ abstract sealed class Chain {
     abstract boolean advance(boolean opened, long keyHigh, long keyLow);
 
     final void aim(BidKeys keys, int lane) {
-        keys.set(lane, high, low, position(), rows.maskedKey(source, 0), rows.maskedKey(source, 1), rows.startOfU(target));
+        keys.set(
+                lane,
+                high,
+                low,
+                position(),
+                rows.maskedKey(source, 0),
+                rows.maskedKey(source, 1),
+                rows.startOfU(target));
     }
 
     /** Bids, each of which names the position of an earlier one. */
@@ -96,7 +103,10 @@ abstract sealed class Chain {
         @Override
         boolean begin() {
             if (at == NONE) {
-                byIndex = table.membersOf(source).mapToLong(member -> (long) rows.from(member) << Integer.SIZE | member).sorted().toArray();
+                byIndex = table.membersOf(source)
+                        .mapToLong(member -> (long) rows.from(member) << Integer.SIZE | member)
+                        .sorted()
+                        .toArray();
                 at = byIndex.length - 1;
             }
             target = at == NONE ? NONE : (int) byIndex[at];

@@ -1,7 +1,5 @@
 package gavel.protocol.opening;
 
-import gavel.protocol.bid.BidKey;
-import gavel.protocol.bid.Content;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Link;
 import gavel.protocol.bid.PagedRows;
@@ -69,12 +67,12 @@ final class LinkRows {
             if (pages == lanes.length) {
                 lanes = Arrays.copyOf(lanes, 2 * pages + 1);
                 laneNumbers = Arrays.copyOf(laneNumbers, lanes.length);
-firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
-laneStarts = Arrays.copyOf(laneStarts, lanes.length);
+                firstPlaces = Arrays.copyOf(firstPlaces, lanes.length);
+                laneStarts = Arrays.copyOf(laneStarts, lanes.length);
             }
             lanes[pages] = lane;
-laneNumbers[pages] = lane.number;
-laneStarts[pages] = Link.position(lane.id, 0);
+            laneNumbers[pages] = lane.number;
+            laneStarts[pages] = Link.position(lane.id, 0);
             firstPlaces[pages] = lane.length;
             lane.pages[page] = pages++;
         }

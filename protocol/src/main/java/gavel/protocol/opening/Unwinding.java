@@ -1,20 +1,15 @@
 package gavel.protocol.opening;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import static gavel.protocol.opening.LinkRows.NONE;
-
 import gavel.protocol.bid.Amounts;
 import gavel.protocol.bid.BidKey;
 import gavel.protocol.bid.BidKeys;
 import gavel.protocol.bid.Content;
-import gavel.protocol.bid.Link;
 import gavel.protocol.opening.LinkRows.Lane;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
@@ -106,8 +101,8 @@ public final class Unwinding {
     }
 
     private static int fewest(boolean evenFew) {
- return evenFew ? 1 : BidKeys.LANES / 2;
- }
+        return evenFew ? 1 : BidKeys.LANES / 2;
+    }
 
     private void begin(ChunkId chunk, OpenedHeads opened) {
         List<OpenedHeads.Head> all = opened.all();
@@ -149,7 +144,8 @@ public final class Unwinding {
         int left = 0;
         for (int lane = 0; lane < count; lane++) {
             Chain chain = lanes[lane];
-            if (chain.advance(put(chain.target, keys.open(lane, rows.body(chain.target))), keys.high(lane), keys.low(lane))) {
+            if (chain.advance(
+                    put(chain.target, keys.open(lane, rows.body(chain.target))), keys.high(lane), keys.low(lane))) {
                 lanes[left++] = chain;
             }
         }
