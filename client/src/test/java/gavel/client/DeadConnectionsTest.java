@@ -93,7 +93,7 @@ class DeadConnectionsTest extends OnScriptedCluster {
         servers.script = _ -> servers.forgetConnections(false);
         var links = client.links(0);
 
-        links.loop().execute(() -> links.to(1).submit(CALL, () -> {}, reply::complete, reply::completeExceptionally));
+        links.loop().execute(() -> links.to(1).submit(CALL, _ -> {}, reply::complete, reply::completeExceptionally));
 
         assertThat(reply).failsWithin(EVENTUALLY).withThrowableThat().withMessageContaining("the connection has died");
         assertThat(servers.heard).hasSize(1);

@@ -36,6 +36,8 @@ final class ManualTransport implements Transport, Errands {
     /** A request as it reached a validator. */
     record Request(long atMs, int validator, Entries entries, long withinNs, int keep) {}
 
+    record Standby(int validator, int owner, Listener listener) {}
+
     private record Event(long atNs, long number, Runnable action) {}
 
     final List<Request> requests = new ArrayList<>();
@@ -46,6 +48,10 @@ final class ManualTransport implements Transport, Errands {
 
     final List<Listener> kept = new ArrayList<>();
 
+    final List<Standby> standbys = new ArrayList<>();
+    boolean declinesStandbys = true;
+
+    int pings;
     int dials;
     int hangUps;
 
@@ -132,6 +138,7 @@ final class ManualTransport implements Transport, Errands {
 
     @Override
     public void ping(int validator) {
+        pings++;
         if (!swamped) {
             var _ = after(2 * ONE_WAY_NS, () -> routes.onPong(validator));
         }
@@ -168,6 +175,14 @@ final class ManualTransport implements Transport, Errands {
             Answers answers = script.apply(requests.getLast());
             var _ = after(ONE_WAY_NS, () -> listener.onAnswers(answers));
         });
+    }
+
+    @Override
+    public void standBy(int validator, int owner, byte[] entries, Listener listener) {
+        standbys.add(new Standby(validator, owner, listener));
+        if (declinesStandbys) {
+            var _ = after(2 * ONE_WAY_NS, () -> listener.onFailure(false));
+        }
     }
 
     @Override

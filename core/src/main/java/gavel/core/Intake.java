@@ -57,6 +57,15 @@ final class Intake {
         }
     }
 
+    void standBy(Digest auction, int owner, int entries, Consumer<Boolean> then) {
+        AuctionRun run = runs.get(auction);
+        if (run != null && obstacle(auction, entries).isEmpty()) {
+            run.lanes().standBy(owner, entries, then);
+        } else {
+            then.accept(false);
+        }
+    }
+
     void receipts(Digest auction, List<Digest> slots, Duration wait, Sender sender, Consumer<Answers> reply) {
         Optional<Reason> obstacle = obstacle(auction, slots.size());
         AuctionRun run = runs.get(auction);

@@ -39,6 +39,7 @@ import gavel.crypto.tdh2.KeyShare;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.ledger.Auction;
 import gavel.protocol.ledger.Ledger;
@@ -252,6 +253,13 @@ public final class Validator {
         return self.strain().receiptsTakeNs();
     }
 
+    /** For the notice of a request that will wait at least so long. For any thread. */
+    public Outlook outlook(long leastWaitNs) {
+        return new Outlook(
+                (int) Math.min(Math.max(leastWaitNs, receiptsTakeNs()) / 1_000_000, Integer.MAX_VALUE),
+                self.strain().laggards());
+    }
+
     /** Takes a client's entries, and replies once each has a receipt or will not get one here soon. */
     public void submit(Digest auction, Entries entries, Sender sender, Consumer<Answers> reply) {
         intake.submit(auction, entries, sender, reply);
@@ -261,6 +269,14 @@ public final class Validator {
     public void proveLate(Digest auction, Entries entries, Answers answers, Consumer<Answers> reply) {
         run(auction)
                 .ifPresentOrElse(run -> run.exclusions().prove(entries, answers, reply), () -> reply.accept(answers));
+    }
+
+    /**
+     * Stands by for so many entries that their client has also sent to {@code owner}. Within a few ticks it tells {@code then}
+     * whether to {@link #submit} them, which is only if that validator has stalled.
+     */
+    public void standBy(Digest auction, int owner, int entries, Consumer<Boolean> then) {
+        intake.standBy(auction, owner, entries, then);
     }
 
     /**

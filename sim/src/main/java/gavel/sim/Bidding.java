@@ -11,6 +11,7 @@ import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.Edition;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Linker;
@@ -149,6 +150,13 @@ final class Bidding implements SimulatedClient.Front {
             hear(door, bids, answers);
             validator.proveLate(sale.id(), entries, answers, reply);
         });
+    }
+
+    @Override
+    public Outlook outlook(Machine door, long waitedNs) {
+        return fleet.liar(door).isPresent()
+                ? new Outlook(dice.nextInt(), dice.nextInt())
+                : door.validator().orElseThrow().outlook(waitedNs);
     }
 
     @Override

@@ -12,6 +12,7 @@ import gavel.core.Validator;
 import gavel.core.receipt.Sender;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Scrutiny;
@@ -42,7 +43,8 @@ final class SimulatedClient implements Transport, Errands {
     enum Job {
         HANDSHAKE,
         PING,
-        REQUEST
+        REQUEST,
+        STANDBY
     }
 
     /** What lies between the clients and the validators' cores. */
@@ -55,6 +57,14 @@ final class SimulatedClient implements Transport, Errands {
 
         /** Gives entries to the process that has been served them, with {@link Errands#submit}'s condition. */
         void submit(Machine door, Entries entries, long withinNs, Sender sender, Consumer<Answers> reply);
+
+        /** How much longer a packet takes this time, as when it is lost and sent again. Later ones wait behind it. */
+        default long setbackNs(boolean toClient) {
+            return 0;
+        }
+
+        /** What its notice says of a request that has waited so long. */
+        Outlook outlook(Machine door, long waitedNs);
 
         boolean isValid(CertifiedHeader certificate);
     }
@@ -70,6 +80,12 @@ final class SimulatedClient implements Transport, Errands {
 
         boolean forgotten;
 
+        /** The replies that wait at the process for its next packet. */
+        final List<Runnable> lazyReplies = new ArrayList<>();
+
+        long askedUntilNs;
+        long toldUntilNs;
+
         Connection(Machine door) {
             this.door = door;
         }
@@ -78,8 +94,9 @@ final class SimulatedClient implements Transport, Errands {
             if (peer == null) {
                 waiting.add(() -> ask(job, action));
             } else if (!forgotten) {
-                agenda.after(
-                        front.delayNs(),
+                askedUntilNs = Math.max(askedUntilNs + 1, agenda.nowNs() + front.delayNs() + front.setbackNs(false));
+                agenda.at(
+                        askedUntilNs,
                         () -> front.serve(door, job, validator -> {
                             if (validator.equals(peer)) {
                                 action.accept(validator);
@@ -91,22 +108,46 @@ final class SimulatedClient implements Transport, Errands {
         }
 
         void tell(Runnable action) {
-            agenda.after(front.delayNs(), () -> {
+            List<Runnable> riders = List.copyOf(lazyReplies);
+            lazyReplies.clear();
+            toldUntilNs = Math.max(toldUntilNs + 1, agenda.nowNs() + front.delayNs() + front.setbackNs(true));
+            agenda.at(toldUntilNs, () -> {
                 if (!forgotten && equals(connections.get(door.peer().validator()))) {
+                    riders.forEach(Runnable::run);
                     action.run();
                 }
             });
         }
 
-        /** Makes a request, which either fails or is given what it passes its reply to. */
-        void request(Runnable failure, Consumer<Consumer<Runnable>> action) {
-            failures.add(failure);
-            ask(
-                    Job.REQUEST,
-                    _ -> action.accept(reply -> tell(() -> {
+        /** Gives a process the entries that it has been served, and the listener all that comes back. */
+        void submit(byte[] entries, long withinNs, int keep, Listener listener, Runnable failure) {
+            AtomicBoolean answered = new AtomicBoolean();
+            long arrivedNs = agenda.nowNs();
+            Runnable notice = () -> {
+                Outlook outlook = front.outlook(door, agenda.nowNs() - arrivedNs);
+                tell(() -> {
+                    if (!answered.get()) {
+                        listener.onOutlook(outlook);
+                        listener.onNotice();
+                    }
+                });
+            };
+            front.submit(
+                    door,
+                    new Entries(entries),
+                    withinNs,
+                    new Sender(connectionId, true, notice, 0, keep),
+                    answers -> tell(() -> {
                         failures.remove(failure);
-                        reply.run();
-                    })));
+                        answered.set(true);
+                        listener.onAnswers(answers);
+                    }));
+        }
+
+        /** Returns what tells the listener if the connection ends before the reply. */
+        Runnable expectReply(Listener listener) {
+            failures.add(() -> listener.onFailure(peer != null));
+            return failures.getLast();
         }
 
         void reset() {
@@ -231,23 +272,26 @@ final class SimulatedClient implements Transport, Errands {
     @Override
     public void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener) {
         Connection connection = to(validator);
-        AtomicBoolean answered = new AtomicBoolean();
-        Runnable notice = () -> connection.tell(() -> {
-            if (!answered.get()) {
-                listener.onNotice();
-            }
-        });
-        connection.request(
-                () -> listener.onFailure(connection.peer != null),
-                reply -> front.submit(
-                        connection.door,
-                        new Entries(entries),
-                        withinNs,
-                        new Sender(connectionId, true, notice, 0, keep),
-                        answers -> reply.accept(() -> {
-                            answered.set(true);
-                            listener.onAnswers(answers);
-                        })));
+        Runnable failure = connection.expectReply(listener);
+        connection.ask(Job.REQUEST, _ -> connection.submit(entries, withinNs, keep, listener, failure));
+    }
+
+    @Override
+    public void standBy(int validator, int owner, byte[] entries, Listener listener) {
+        Connection connection = to(validator);
+        Runnable failure = connection.expectReply(listener);
+        connection.ask(
+                Job.STANDBY,
+                process -> process.standBy(auction(), owner, entries.length / Entries.SIZE, takes -> {
+                    if (takes) {
+                        connection.submit(entries, 0, 0, listener, failure);
+                    } else {
+                        connection.lazyReplies.add(() -> {
+                            connection.failures.remove(failure);
+                            listener.onFailure(false);
+                        });
+                    }
+                }));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static gavel.sim.SimulatedClient.Job.REQUEST;
 import static gavel.sim.world.Agenda.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.api.Outlook;
 import gavel.sim.world.Machine;
 import gavel.sim.world.Weather;
 import java.util.function.Consumer;
@@ -27,12 +28,32 @@ class ClientPolicyTest {
         assertThat(rush.forEachBid(HANDSHAKE, -2_500, END_MS)).isLessThan(0.1);
     }
 
+    /** Without standbys the longest wait is over 200 ms. */
+    @Test
+    void aValidatorThatStallsCostsItsBidsAboutTwoTicks() {
+        Rush rush = run(-2_000, it -> it.stallOneEvery(300, -2_000));
+
+        assertThat(rush.waitMs(1, -2_000, END_MS)).isLessThan(130);
+        assertThat(rush.entriesForEachBid()).isLessThan(1.02);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
     void sixThatSitOnBidsHoldNoneForLong(int notices) {
         Rush rush = run(-2_000, it -> it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, notices)));
 
         assertThat(rush.waitMs(0.999, -2_000, END_MS)).isBetween(200L, 400L);
+    }
+
+    /** They name all the others as laggards too. A second is the most that any word buys, and less near the close. */
+    @Test
+    void sixThatSitOnBidsAndTellOfALongWaitCostNoBid() {
+        Rush rush = runPastTheClose(1, -2_500, it -> {
+            it.machines.subList(0, 6).forEach(liar -> it.sitters.put(liar, 3));
+            it.sittersOutlook = new Outlook(Integer.MAX_VALUE, -1 << 6);
+        });
+
+        assertThat(rush.waitMs(1, -2_500, END_MS)).isBetween(1_000L, 1_200L);
     }
 
     @Test

@@ -5,10 +5,12 @@ import static gavel.sim.world.Agenda.SECOND;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
+import gavel.core.message.LaneMessage;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
 import gavel.protocol.Money;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.bid.Line;
@@ -68,6 +70,8 @@ final class Rush implements SimulatedClient.Front {
     /** The validators that take entries and do nothing with them, and how many notices each sends. */
     final Map<Machine, Integer> sitters = new HashMap<>();
 
+    Outlook sittersOutlook = new Outlook(0, 0);
+
     /** The validators that have no room. */
     final Set<Machine> full = new HashSet<>();
 
@@ -86,6 +90,11 @@ final class Rush implements SimulatedClient.Front {
     /** What each packet costs a machine's network. */
     private long packetNs;
 
+    /** The chance that TCP loses a packet, and the most that it is late by otherwise. */
+    private double loss;
+
+    private long jitterNs = MS;
+
     private final Dice dice;
     private final Keys keys;
     private final Sale sale;
@@ -97,6 +106,7 @@ final class Rush implements SimulatedClient.Front {
     private final List<Asked> asked = new ArrayList<>();
     private final List<Long> taken = new ArrayList<>();
     private int fates;
+    private int proposed;
 
     Rush(long seed) {
         dice = new Dice(seed);
@@ -105,6 +115,11 @@ final class Rush implements SimulatedClient.Front {
         network = new Network(agenda, weather(ONE_WAY_NS * 4 / 5), dice.fork());
         witness = new Witness(keys, Set.of(), agenda);
         network.tap(witness);
+        network.tap((_, _, message, _) -> {
+            if (message instanceof LaneMessage.Tick tick) {
+                proposed += tick.batch().map(batch -> batch.entries().count()).orElse(0);
+            }
+        });
         Scale standard = Stream.generate(() -> Scale.draw(dice))
                 .filter(scale -> scale.toString().equals("standard thresholds"))
                 .findFirst()
@@ -239,7 +254,35 @@ final class Rush implements SimulatedClient.Front {
 
     @Override
     public long delayNs() {
-        return ONE_WAY_NS + dice.nextLong(MS);
+        return ONE_WAY_NS + dice.nextLong(jitterNs);
+    }
+
+    /** A quiet connection has no later packet to show the loss, so it takes a timer. */
+    @Override
+    public long setbackNs(boolean toClient) {
+        return loss > 0 && dice.chance(loss) ? 240 * MS : 0;
+    }
+
+    /** From now on packets are lost. */
+    void losePackets(double chance, long roundTripJitterNs) {
+        loss = chance;
+        jitterNs = MS + roundTripJitterNs / 2;
+        network.change(weather(ONE_WAY_NS * 4 / 5 + roundTripJitterNs / 4));
+        var _ = network.losePackets((_, _, _) -> true, chance);
+    }
+
+    /** Stops a random validator for 50 to 250 ms so often, as a crowded host does. */
+    void stallOneEvery(long everyMs, long fromMs) {
+        for (long atMs = fromMs; atMs < 0; atMs += everyMs) {
+            Machine stalled = dice.pick(machines);
+            at(atMs, stalled::pause);
+            at(atMs + dice.between(50, 250), stalled::resume);
+        }
+    }
+
+    /** How many entries the lanes have, for each bid. */
+    double entriesForEachBid() {
+        return (double) proposed / sent.size();
     }
 
     /**
@@ -261,11 +304,11 @@ final class Rush implements SimulatedClient.Front {
         long costNs = SHRINKAGE
                 * switch (job) {
                     case HANDSHAKE -> 5 * requestNs;
-                    case PING -> requestNs / 4;
+                    case PING, STANDBY -> requestNs / 4;
                     case REQUEST -> requestNs;
                 };
         freeAtNs.put(door, startNs + costNs);
-        sendPackets(door, job == Job.HANDSHAKE ? 17 : 3);
+        sendPackets(door, job == Job.HANDSHAKE ? 17 : job == Job.STANDBY ? 2 : 3);
         agenda.at(startNs, () -> door.call(action));
     }
 
@@ -317,6 +360,15 @@ final class Rush implements SimulatedClient.Front {
                     new Sender(sender.connection(), true, saysItIsSlow ? notice : () -> {}, 0, sender.keep()),
                     reply);
         }
+    }
+
+    @Override
+    public Outlook outlook(Machine door, long waitedNs) {
+        if (sitters.containsKey(door)) {
+            return sittersOutlook;
+        }
+        Outlook outlook = door.validator().orElseThrow().outlook(waitedNs);
+        return saysItIsSlow ? outlook : new Outlook(0, outlook.laggards());
     }
 
     @Override

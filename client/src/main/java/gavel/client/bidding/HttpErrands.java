@@ -10,6 +10,7 @@ import gavel.client.net.Reply;
 import gavel.client.policy.Errands;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Limits;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -71,9 +72,26 @@ public final class HttpErrands implements Errands {
         link.submit(
                 Call.post(keep == 0 ? address : address + "&keep=" + keep, entries)
                         .answeredIn(mostBytes(entries.length / Entries.SIZE)),
-                listener::onNotice,
+                outlook -> notice(outlook, listener),
                 reply -> read(reply, listener),
                 _ -> listener.onFailure(link.isOpen()));
+    }
+
+    @Override
+    public void standBy(int validator, int owner, byte[] entries, Listener listener) {
+        links.to(validator)
+                .submitLazily(
+                        Call.post(url + "&standbyFor=" + owner, entries)
+                                .answeredIn(mostBytes(entries.length / Entries.SIZE)),
+                        outlook -> notice(outlook, listener),
+                        reply -> {
+                            if (reply.body().length == 0) {
+                                listener.onFailure(false);
+                            } else {
+                                read(reply, listener);
+                            }
+                        },
+                        _ -> listener.onFailure(true));
     }
 
     @Override
@@ -120,6 +138,15 @@ public final class HttpErrands implements Errands {
             }
         }
         return fates;
+    }
+
+    private static void notice(byte[] outlook, Listener listener) {
+        try {
+            listener.onOutlook(Wire.decode(Outlook.class, outlook));
+        } catch (MalformedException _) {
+            // It is still a sign of life.
+        }
+        listener.onNotice();
     }
 
     private void read(Reply reply, Listener listener) {

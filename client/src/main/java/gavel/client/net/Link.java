@@ -35,16 +35,24 @@ public final class Link {
 
     private static final Call PING = Call.get(Frames.PING);
 
-    /** @param repeatable whether it moves to a new connection if this one turns out to be dead */
+    /**
+     * @param repeatable whether it moves to a new connection if this one turns out to be dead
+     * @param lazy whether its reply may wait for another's, so that silence says nothing
+     */
     private record Request(
             Call call,
             boolean repeatable,
+            boolean lazy,
             long askedNs,
-            Runnable onNotice,
+            Consumer<byte[]> onNotice,
             Consumer<Reply> onReply,
             Consumer<Throwable> onFailure) {
         boolean isPing() {
             return call.path().equals(Frames.PING);
+        }
+
+        boolean isAwaited() {
+            return !lazy && !isPing();
         }
 
         SilenceWatch.Wait asWait() {
@@ -104,8 +112,14 @@ public final class Link {
      * Asks on this connection alone, for a caller that must know of each copy that may have arrived. No callback runs
      * before this has returned.
      */
-    public void submit(Call call, Runnable onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
-        add(new Request(call, false, begin(call), onNotice, onReply, onFailure));
+    public void submit(Call call, Consumer<byte[]> onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
+        add(new Request(call, false, false, begin(call), onNotice, onReply, onFailure));
+    }
+
+    /** The same for a request whose reply may come only with a later one's. */
+    public void submitLazily(
+            Call call, Consumer<byte[]> onNotice, Consumer<Reply> onReply, Consumer<Throwable> onFailure) {
+        add(new Request(call, false, true, System.nanoTime(), onNotice, onReply, onFailure));
     }
 
     /** The same for a call that may get a notice. */
@@ -119,12 +133,12 @@ public final class Link {
 
     private CompletableFuture<Reply> call(Call call, boolean repeatable, Runnable onNotice) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        add(new Request(call, repeatable, begin(call), onNotice, reply::complete, reply::completeExceptionally));
+        add(new Request(call, repeatable, false, begin(call), _ -> onNotice.run(), reply::complete, reply::completeExceptionally));
         return reply;
     }
 
     void ping() {
-        submit(PING, () -> {}, _ -> links.ponged(this), _ -> {});
+        submit(PING, _ -> {}, _ -> links.ponged(this), _ -> {});
     }
 
     boolean isReceiving() {
@@ -136,7 +150,10 @@ public final class Link {
     }
 
     long bytesOnTheirWay() {
-        return requests().mapToLong(request -> request.call().bodyBytes()).sum();
+        return requests()
+                .filter(Request::isAwaited)
+                .mapToLong(request -> request.call().bodyBytes())
+                .sum();
     }
 
     void suspect() {
@@ -202,9 +219,9 @@ public final class Link {
             links.loop().execute(() -> request.onFailure().accept(cause));
             return;
         }
-        stirred |= request.isPing() ? isIdle() : waiting == 0;
+        stirred |= request.isPing() ? isIdle() : waiting == 0 && !request.lazy();
         unsent.add(request);
-        if (!request.isPing()) {
+        if (request.isAwaited()) {
             waiting++;
             if (silence != null) {
                 silence.onAsked(waiting == 1);
@@ -219,7 +236,7 @@ public final class Link {
     }
 
     private boolean isIdle() {
-        return unsent.isEmpty() && unanswered.isEmpty();
+        return requests().allMatch(Request::lazy);
     }
 
     /** Requests that are made together then share a packet. */
@@ -264,17 +281,17 @@ public final class Link {
         } else if (request == null) {
             end(new ProtocolException("it answered what was not asked"));
         } else if (notice) {
-            request.onNotice().run();
+            request.onNotice().accept(body);
         } else {
             unanswered.remove(head.id());
             if (head.status() == Frames.PART && request.call().path().startsWith(Urls.WATCH)) {
                 watches.put(head.id(), request);
             }
-            if (!request.isPing()) {
+            if (request.isAwaited()) {
                 waiting--;
             }
             // A validator that answers only pings must not keep a request for ever.
-            stirred |= !request.isPing() || waiting == 0;
+            stirred |= request.isAwaited() || waiting == 0;
             writeSoon();
             request.onReply().accept(new Reply(head.status(), body, head.withoutQuorum()));
         }
@@ -345,10 +362,7 @@ public final class Link {
 
         @Override
         public List<SilenceWatch.Wait> waits() {
-            return requests()
-                    .filter(request -> !request.isPing())
-                    .map(Request::asWait)
-                    .toList();
+            return requests().filter(Request::isAwaited).map(Request::asWait).toList();
         }
 
         @Override
@@ -363,7 +377,7 @@ public final class Link {
 
         @Override
         public void ping() {
-            submit(PING, () -> {}, _ -> {}, _ -> {});
+            submit(PING, _ -> {}, _ -> {}, _ -> {});
         }
 
         @Override

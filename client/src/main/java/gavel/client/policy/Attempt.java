@@ -2,11 +2,15 @@ package gavel.client.policy;
 
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Exclusion;
+import gavel.protocol.api.Outlook;
 import gavel.wire.Digest;
 import java.util.List;
 
 /** One delivery's part in one request to one validator. It keeps that validator's {@link Route} up to date. */
 final class Attempt implements Errands.Listener {
+    /** In place of a wave, for a {@link Standby} that has taken the entries. Nothing waits for it, and its times say nothing. */
+    static final int STANDBY = -1;
+
     final Route route;
     final List<Parcel> asked;
     final int wave;
@@ -33,8 +37,9 @@ final class Attempt implements Errands.Listener {
         this.asked = asked;
         this.wave = wave;
         this.choosy = choosy;
-        this.asksToBeKept =
-                delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS && !delivery.attempts.haveAPlace();
+        this.asksToBeKept = wave != STANDBY
+                && delivery.deadline.untilCloseNs() < Outage.KEPT_IN_THE_LAST_NS
+                && !delivery.attempts.haveAPlace();
         this.sentNs = routes.transport().monotonicNs();
         this.wasOpen = route.isOpen();
     }
@@ -43,6 +48,14 @@ final class Attempt implements Errands.Listener {
     public void onNotice() {
         notices++;
         delivery.onNotice(this);
+    }
+
+    @Override
+    public void onOutlook(Outlook outlook) {
+        // A bid's later validators are asked because the first may have lied, and must not get a say each.
+        if (wave == 1) {
+            delivery.onOutlook(this, outlook);
+        }
     }
 
     @Override
@@ -78,7 +91,7 @@ final class Attempt implements Errands.Listener {
 
     /** Whether its waits are the cluster's own, with no handshake or burst in them. */
     boolean isTypical() {
-        return wasOpen && !delivery.isBurst();
+        return wasOpen && wave != STANDBY && !delivery.isBurst();
     }
 
     void measure() {

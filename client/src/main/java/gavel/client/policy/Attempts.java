@@ -28,7 +28,11 @@ final class Attempts {
 
     /** How many have said that they have the entries, and have yet to answer. */
     long holders() {
-        return flying.stream().filter(attempt -> attempt.notices > 0).count();
+        ValidatorSet holders = ValidatorSet.NONE;
+        for (Attempt attempt : flying) {
+            holders = attempt.notices > 0 ? holders.with(attempt.route.validator) : holders;
+        }
+        return holders.size();
     }
 
     ValidatorSet asked() {

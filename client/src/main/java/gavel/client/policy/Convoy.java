@@ -2,6 +2,7 @@ package gavel.client.policy;
 
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Exclusion;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.lane.CertifiedHeader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,11 @@ final class Convoy implements Errands.Listener {
     @Override
     public void onNotice() {
         parts.forEach(part -> part.listener().onNotice());
+    }
+
+    @Override
+    public void onOutlook(Outlook outlook) {
+        parts.forEach(part -> part.listener().onOutlook(outlook));
     }
 
     @Override

@@ -16,6 +16,9 @@ final class Deadline {
     /** So near the close, no time is spared. */
     private static final long HURRY_NS = MILLISECONDS.toNanos(10_000);
 
+    /** So near the close, validators are short of time for packets, and a stall is worth a {@link Standby}. */
+    private static final long RUSH_NS = MILLISECONDS.toNanos(91_000);
+
     private final Transport transport;
     private final long closeNs;
     private final long startNs;
@@ -32,6 +35,11 @@ final class Deadline {
 
     long untilCloseNs() {
         return closeNs - transport.wallNs();
+    }
+
+    boolean isInTheRush() {
+        long leftNs = untilCloseNs();
+        return leftNs > 0 && leftNs <= RUSH_NS;
     }
 
     boolean beganBeforeTheClose() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import gavel.client.policy.Route.Grade;
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
  * that it has asked.
  *
  * <ul>
+ *   <li>In the rush a {@link Standby} has the entries too, in case the first validator stalls.
  *   <li>After a failure or a refusal it goes elsewhere at once. The first validator is asked to refuse if it is behind.
  *   <li>When a notice is late, it sends one copy to the first validator that shows itself alive. If all are overloaded,
  *       none does, and no copy adds to their load.
@@ -49,6 +51,7 @@ public final class Delivery {
     private final Window.Place place;
     private final Lookout lookout;
     private final Waiter waiter;
+    private final Standby standby;
     private int waves;
     private long servedNs;
     private boolean examined;
@@ -66,6 +69,7 @@ public final class Delivery {
         this.servedNs = startNs;
         this.deadline = new Deadline(transport, errands.closeNs());
         this.lookout = new Lookout(this, routes);
+        this.standby = new Standby(this, routes);
         this.waiter = new Waiter(this, routes);
         this.place = routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
     }
@@ -88,10 +92,17 @@ public final class Delivery {
         }
         boolean mayDial = routes.mayDialFreely();
         long withinNs = waves == 0 && !burst ? routes.worthLeavingNs() : 0;
+        if (withinNs > 0 && routes.isBusy()) {
+            // A refusal costs most of a bid's packets, so it must now come only from a lane that has stopped.
+            withinNs = Math.max(withinNs, 2 * routes.trustNs());
+        }
         if (isOver()) {
             return;
         }
         if (send(1, withinNs, route -> mayDial || route.isLinked())) {
+            if (waves == 1) {
+                standby.backUp(attempts.flying.getLast());
+            }
             takeAPlace();
         } else if (attempts.asked().size() < routes.cluster().size()) {
             takeAPlace();
@@ -164,16 +175,26 @@ public final class Delivery {
         attempts.tried = nowNs - startNs < LONG_NS ? attempts.tried : ValidatorSet.NONE;
         long holders = attempts.holders();
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
-        boolean excused = attempts.any(attempt -> attempt.notices > 2);
-        waiter.noteTrouble();
-        if (waiter.isInOutage()) {
+        boolean excused = lookout.isDrawnOut() || attempts.any(attempt -> attempt.notices > 2);
+        // A wait that one validator has drawn out shows no outage, and its copies are still to go.
+        boolean wasDrawnOut = waves == 1 && lookout.isDrawnOut();
+        if (!wasDrawnOut) {
+            waiter.noteTrouble();
+        }
+        if (!wasDrawnOut && waiter.isInOutage()) {
             waiter.awaitNextTry();
         } else if (holders > routes.expendable()) {
             // One of them is honest and alive, and will give the receipt if anyone can.
             lookout.lookIn(LONG_NS);
         } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule(LONG_NS / 2, this::sendOne);
+            schedule(LONG_NS / 4 << Math.min(holders, 4), this::sendOne);
+        } else if (!lookout.noticed
+                && waves == 1
+                && routes.isBusy()
+                && send(1, 0, route -> route.isOpen() && !standby.isAt(route))) {
+            // One copy is fewer packets than a ping on each.
+            takeAPlace();
         } else if (!lookout.noticed || !send(copies, excused ? (nowNs - startNs) / 2 : 0, Route::isOpen)) {
             seek();
         }
@@ -197,10 +218,26 @@ public final class Delivery {
         }
     }
 
+    void onOutlook(Attempt first, Outlook outlook) {
+        lookout.allow(MILLISECONDS.toNanos(outlook.waitMs()));
+        if (first.notices == 0) {
+            routes.hear(first.route, outlook);
+        }
+    }
+
     void onNotice(Attempt attempt) {
         lookout.onNotice(attempt.notices);
-        if (attempt.notices == 1) {
+        if (attempt.notices == 1 && attempt.wave == Attempt.STANDBY) {
             seeking = false;
+            attempt.route.heard(transport.monotonicNs());
+            attempts.flying.stream()
+                    .filter(other -> other.wave == 1)
+                    .forEach(stalled -> stalled.route.blame(Grade.SLOW, transport.monotonicNs()));
+        } else if (attempt.notices == 1) {
+            seeking = false;
+            if (burst) {
+                routes.onBurstNoticed();
+            }
             boolean first = attempts.holders() == 1 && !parcels.open().isEmpty();
             routes.noticed(attempt.route, transport.monotonicNs() - attempt.sentNs, attempt.isTypical() && first);
         }
@@ -229,6 +266,25 @@ public final class Delivery {
         moveOn(attempt);
     }
 
+    /** If the first validator has stalled, a standby says so a tick after its own notice was due. */
+    long untilStandbyIsLateNs() {
+        return waves == 1 && standby.isWaiting() && routes.isBusy() ? routes.calmNoticeNs() * 3 / 2 - ageNs() : 0;
+    }
+
+    void onStandbyGone(boolean mayHaveBeenTaken) {
+        if (mayHaveBeenTaken) {
+            parcels.mayHaveBeenTaken();
+        }
+        if (isInDoubt()) {
+            var _ = isOver();
+        }
+    }
+
+    /** Whether some refusal waits for word of the copies. */
+    boolean isInDoubt() {
+        return parcels.hasDoubts();
+    }
+
     boolean isBurst() {
         return burst;
     }
@@ -252,6 +308,10 @@ public final class Delivery {
         } else if (found.served) {
             servedNs = attempt.repliedNs;
             route.pardon();
+            if (attempt.wave != 1) {
+                // The first validator may have named it falsely, to keep this client among liars.
+                route.setNamed(false, nowNs);
+            }
             attempt.measure();
             if (servedNs - attempt.sentNs <= routes.trustNs()) {
                 routes.outage.end();
@@ -371,7 +431,11 @@ public final class Delivery {
     }
 
     boolean isOver() {
-        boolean over = parcels.settle(!attempts.flying.isEmpty(), () -> deadline.giveUpNs(attempts.holders() > 0));
+        boolean over = parcels.settle(
+                !attempts.flying.isEmpty() || standby.isWaiting(), () -> deadline.giveUpNs(attempts.holders() > 0));
+        if (isInDoubt()) {
+            standby.prod();
+        }
         if (over) {
             routes.backlog.remove(waiter.turn);
             deadline.cancel();

@@ -1,6 +1,7 @@
 package gavel.client.policy;
 
 import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.CertifiedHeader;
@@ -18,6 +19,9 @@ public interface Errands {
          * are in a batch that has left, and the wait is the whole cluster's.
          */
         void onNotice();
+
+        /** What a notice says, just before {@link #onNotice}. */
+        void onOutlook(Outlook outlook);
 
         void onAnswers(Answers answers);
 
@@ -38,6 +42,12 @@ public interface Errands {
      * @param keep how many of the last entries the validator is to keep if it must turn them away in an outage
      */
     void submit(int validator, byte[] entries, long withinNs, int keep, Listener listener);
+
+    /**
+     * Sends entries that {@code owner} has too, on an open connection. The validator takes them only if that one stalls, and then
+     * sends a notice. Otherwise the request fails as one that never arrived, but only when the connection next carries an answer.
+     */
+    void standBy(int validator, int owner, byte[] entries, Listener listener);
 
     /** Says whether all are valid. */
     void verify(List<CertifiedHeader> certificates, Consumer<Boolean> then);

@@ -14,6 +14,7 @@ final class Lookout {
     private final Routes routes;
     private final Transport transport;
     private long receiptDueNs;
+    private boolean drawnOut;
 
     Lookout(Delivery delivery, Routes routes) {
         this.delivery = delivery;
@@ -41,6 +42,26 @@ final class Lookout {
         receiptDueNs = delivery.startNs + Math.max(allowedNs, receiptDueNs - delivery.startNs);
     }
 
+    /**
+     * The first validator expects a wait. Copies would only lengthen one that is the whole cluster's, but that word may be a lie,
+     * so they still go in time for the close. The last ones of all clients must not come in one instant.
+     */
+    void allow(long expectedNs) {
+        long trustNs = routes.trustNs();
+        long lastCallNs = delivery.ageNs()
+                + delivery.deadline.untilCloseNs()
+                - transport.random().nextLong(trustNs, 2 * trustNs);
+        long askedNs = routes.calmNoticeNs() + expectedNs * 3 / 2;
+        long allowedNs = Math.min(askedNs, Math.max(trustNs, Math.min(lastCallNs, Deadline.LONG_NS)));
+        receiptDueNs = delivery.startNs + Math.max(allowedNs, receiptDueNs - delivery.startNs);
+        drawnOut |= askedNs > trustNs;
+    }
+
+    /** Whether the first validator has told of a longer wait than notices alone excuse. */
+    boolean isDrawnOut() {
+        return drawnOut;
+    }
+
     void lookIn(long delayNs) {
         lookIn(delayNs, true);
     }
@@ -55,6 +76,8 @@ final class Lookout {
             }
             if (noticed && receiptDueNs - nowNs > 0) {
                 lookIn(receiptDueNs - nowNs);
+            } else if (!noticed && delivery.untilStandbyIsLateNs() > 0) {
+                lookIn(delivery.untilStandbyIsLateNs());
             } else if ((mayBeBehind && nowNs - dueNs > BEHIND_NS)
                     || delivery.attempts.any(attempt -> attempt.replied)) {
                 lookIn(BEHIND_NS, false);

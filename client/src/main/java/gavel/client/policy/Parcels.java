@@ -70,6 +70,10 @@ final class Parcels {
         return (int) open.stream().filter(parcel -> !parcel.fate().isDone()).count();
     }
 
+    boolean hasDoubts() {
+        return !doubted.isEmpty();
+    }
+
     void mayHaveBeenTaken() {
         maybeTaken = true;
     }

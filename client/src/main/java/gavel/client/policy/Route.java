@@ -10,6 +10,8 @@ final class Route {
         SLOW,
         /** Like slowness, that may be everyone's trouble, which a handshake would add to. */
         BUSY,
+        /** Another validator has named it as one that is late in the ticks. */
+        LAGGING,
         DIALLING,
         UNCONNECTED,
         /** It has its share of a burst. */
@@ -31,10 +33,15 @@ final class Route {
 
     private static final long GRUDGE_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Most clients bid only a few times in so long. */
+    static final long HEARSAY_NS = TimeUnit.SECONDS.toNanos(20);
+
     final int validator;
     private State state = State.CLOSED;
     private Grade blame = Grade.GOOD;
     private long blamedNs;
+    private boolean named;
+    private long namedNs;
     private int entriesInFlight;
     private long roundTripNs = Long.MAX_VALUE;
 
@@ -62,11 +69,20 @@ final class Route {
         Grade plain = entriesInFlight >= FULL_ENTRIES
                 ? Grade.FULL
                 : switch (state) {
-                    case OPEN -> Grade.GOOD;
+                    case OPEN -> isNamed(nowNs) ? Grade.LAGGING : Grade.GOOD;
                     case DIALLING -> Grade.DIALLING;
                     case CLOSED -> Grade.UNCONNECTED;
                 };
         return blamed.compareTo(plain) > 0 ? blamed : plain;
+    }
+
+    boolean isNamed(long nowNs) {
+        return named && nowNs - namedNs < HEARSAY_NS;
+    }
+
+    void setNamed(boolean isLagging, long nowNs) {
+        named = isLagging;
+        namedNs = nowNs;
     }
 
     boolean isOpen() {

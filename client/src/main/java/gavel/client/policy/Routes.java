@@ -2,10 +2,13 @@ package gavel.client.policy;
 
 import gavel.client.policy.Route.Grade;
 import gavel.protocol.Cluster;
+import gavel.protocol.api.Outlook;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -20,6 +23,14 @@ public final class Routes {
 
     /** The time to send and check one entry that is ahead on the same connection. */
     private static final long ENTRY_NS = TimeUnit.MICROSECONDS.toNanos(125);
+
+    /** A calm cluster 20 ms across takes 50 to 70. */
+    private static final int BUSY_MS = 80;
+
+    /** Validators whose receipts take longer have no time for standbys. */
+    private static final int STRAINED_MS = 150;
+
+    private static final int MOST_BURST_LISTENERS = 64;
 
     private static final double RECEIPT_ROUND_TRIPS = 5.75;
 
@@ -44,8 +55,15 @@ public final class Routes {
     /** Until then a late notice or pong shows that a silent connection need not be dead. */
     private long laggingUntilNs;
 
+    /** When the latest outlook came, and the wait that it told of. */
+    private long outlookNs;
+
+    private int expectedMs;
+
     /** Bounded by the requests in flight. */
     private List<Runnable> listeners = new ArrayList<>(0);
+
+    private final Queue<Runnable> burstListeners = new ArrayDeque<>(0);
 
     public Routes(Cluster cluster, Transport transport) {
         this.cluster = cluster;
@@ -208,6 +226,27 @@ public final class Routes {
         return slowUntilNs - transport.monotonicNs() > 0 && count(Route::isOpen) > 0;
     }
 
+    /** Takes a validator's word on the cluster, in place of the last one's. It says nothing of itself. */
+    void hear(Route from, Outlook outlook) {
+        long nowNs = transport.monotonicNs();
+        outlookNs = nowNs;
+        expectedMs = outlook.waitMs();
+        for (Route route : routes) {
+            if (!route.equals(from)) {
+                route.setNamed(outlook.names(route.validator), nowNs);
+            }
+        }
+    }
+
+    /** Whether validators are short enough of time that their packets count for more than a bid's last milliseconds. */
+    boolean isBusy() {
+        return expectedMs > BUSY_MS && transport.monotonicNs() - outlookNs < Route.HEARSAY_NS;
+    }
+
+    boolean isStrained() {
+        return expectedMs > STRAINED_MS && transport.monotonicNs() - outlookNs < Patience.MEMORY_NS;
+    }
+
     /** Whether none answers and none is being dialled, so that only a new one can help. */
     boolean hasOnlySilentConnections() {
         long nowNs = transport.monotonicNs();
@@ -263,6 +302,20 @@ public final class Routes {
     /** Runs {@code action} once, when next a notice or a pong comes or a connection opens. */
     void whenHeard(Runnable action) {
         listeners.add(action);
+    }
+
+    /** Runs {@code action} once, when next a burst has its notice. If none comes, only the latest are kept. */
+    void whenBurstNoticed(Runnable action) {
+        if (burstListeners.size() == MOST_BURST_LISTENERS) {
+            burstListeners.remove();
+        }
+        burstListeners.add(action);
+    }
+
+    void onBurstNoticed() {
+        while (!burstListeners.isEmpty()) {
+            burstListeners.remove().run();
+        }
     }
 
     /**
@@ -349,6 +402,9 @@ public final class Routes {
 
     private static int compare(Route one, Route other, long nowNs) {
         int order = one.grade(nowNs).compareTo(other.grade(nowNs));
+        if (order == 0) {
+            order = Boolean.compare(one.isNamed(nowNs), other.isNamed(nowNs));
+        }
         if (order == 0) {
             order = Integer.compare(one.entriesInFlight() / LOAD_STEP, other.entriesInFlight() / LOAD_STEP);
         }

@@ -163,7 +163,7 @@ public final class Watch implements AutoCloseable {
 
         void open() {
             String path = Urls.withEdition(Urls.WATCH + (prompt ? "?prompt=1" : ""));
-            link.submit(Call.post(path, Wire.encode(question)), () -> {}, this::onReply, _ -> leave());
+            link.submit(Call.post(path, Wire.encode(question)), _ -> {}, this::onReply, _ -> leave());
             look();
         }
 
@@ -221,7 +221,7 @@ public final class Watch implements AutoCloseable {
             if (!over) {
                 over = true;
                 left.add(validator);
-                link.submit(Call.post(Urls.UNWATCH, question.nonce().bytes()), () -> {}, _ -> {}, _ -> {});
+                link.submit(Call.post(Urls.UNWATCH, question.nonce().bytes()), _ -> {}, _ -> {}, _ -> {});
                 if (!closed) {
                     beginLater();
                 }

@@ -240,7 +240,21 @@ public final class Lanes {
             return;
         }
         ClientRequest request = new ClientRequest(entries.count(), sender.connection(), taken.get());
-        admission().submit(entries, sender, request.noticing(self.host().monotonicNs(), sender));
+        admission()
+                .submit(
+                        entries,
+                        sender,
+                        request.noticing(
+                                self.host().monotonicNs(), sender, self.strain().receiptsTakeNs()));
+    }
+
+    /** Tells {@code then} whether to submit entries that their client has also sent to {@code owner}, as soon as that shows. */
+    public void standBy(int owner, int entries, Consumer<Boolean> then) {
+        if (open.getAsBoolean()) {
+            ticks.standbys().add(owner, entries, then);
+        } else {
+            then.accept(false);
+        }
     }
 
     private Admission admission() {
@@ -348,6 +362,7 @@ public final class Lanes {
 
     /** The slow work beside the ticks. Called about ten times a second once recovery has ended. */
     public void round() {
+        ticks.standbys().expire();
         if (owner != null && open.getAsBoolean()) {
             if (owner.proposer().takeTurnToAskForVotes()) {
                 repair.askForVotes(owner.proposer().id());

@@ -41,6 +41,7 @@ final class Ticks implements Ticker.Steps {
     private final Checker checker;
     private final Ticker ticker;
     private final Waves waves;
+    private final Standbys standbys;
     private final Voter voter;
     private final Meter.Stopwatch watch;
     private Voter.Decision decision = Voter.Decision.NOTHING;
@@ -78,6 +79,7 @@ final class Ticks implements Ticker.Steps {
         this.watch = self.host().meter().stopwatch();
         this.settledNs = self.host().monotonicNs() - Timer.BETWEEN_SETTLES.ns();
         this.ticker = new Ticker(self, this);
+        this.standbys = new Standbys(self, ticker);
         this.waves = new Waves(self.host(), auction.listing().closeNs());
         this.voter = new Voter(
                 self, replica, auction.listing().closeNs(), auction.hasLines(), stalled::has, this::wakeAfter);
@@ -85,6 +87,10 @@ final class Ticks implements Ticker.Steps {
 
     Ticker ticker() {
         return ticker;
+    }
+
+    Standbys standbys() {
+        return standbys;
     }
 
     Voter voter() {
@@ -99,6 +105,7 @@ final class Ticks implements Ticker.Steps {
     /** Bidding is over here. */
     void end() {
         ended = true;
+        standbys.end();
     }
 
     @Override
@@ -128,6 +135,7 @@ final class Ticks implements Ticker.Steps {
             ticker.signingTook(self.host().monotonicNs() - startNs);
             watch.lap(TickStep.SIGN);
         }
+        standbys.onTick();
         if (owner != null) {
             proposes = waves.takeTurn(number, decided, owner.admission().waiting());
             if (proposes) {

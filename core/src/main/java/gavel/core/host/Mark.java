@@ -20,6 +20,8 @@ public enum Mark {
     RECEIPTS_FOR_ANOTHER_LANE,
     /** Took an entry for its own lane after waiting in vain for another's receipts. */
     PROPOSED_A_COPY,
+    /** Took a request for which it stood by, since the validator that had it was behind in the ticks. */
+    STOOD_IN,
     /** Gave entries that its lane was too slow for to another validator. */
     PASSED_ENTRIES_ON,
     /** Left entries for a later batch. */

@@ -9,6 +9,7 @@ public final class Strain {
     private long unackedNs;
     private volatile long receiptsTakeNs;
     private volatile long queuedNs;
+    private volatile int laggards;
 
     Strain(Cluster cluster, Liveness liveness) {
         this.cluster = cluster;
@@ -33,6 +34,15 @@ public final class Strain {
     /** About how long an entry now waits for a place in its own lane, and then for its receipt. For any thread. */
     public long receiptsTakeNs() {
         return queuedNs + receiptsTakeNs;
+    }
+
+    public void reportLaggards(int bits) {
+        laggards = bits;
+    }
+
+    /** A bit for each validator that is late in the ticks, the lowest for validator 1. For any thread. */
+    public int laggards() {
+        return laggards;
     }
 
     public boolean hasSlowReceipts() {

@@ -24,8 +24,8 @@ public enum Timer {
     TICK_PATIENCE(ofMillis(30)),
     /** Its further wait for the slowest peers. */
     TICK_GATHERING(ofMillis(2)),
-    /** Until so long before the close, an owner proposes only in every third tick. */
-    WAVES_END(ofSeconds(10)),
+    /** Until so long before the close, an owner proposes only in every third tick. A wave would add a tick to the rush's waits. */
+    WAVES_END(ofSeconds(91)),
     /** The longest wait for the clock to reach an aim. By then the batch's record will have come. */
     AIM_WAIT(ofMillis(30)),
     /**
@@ -90,11 +90,10 @@ public enum Timer {
     /** A look that comes this late shows that the process itself has stood still. */
     PAUSE(ofMillis(100)),
     /**
-     * When a waiting client is told that its batch has left. A client 20 ms away hears it before it would send copies.
+     * When a waiting client is told again, unless the first notice has told of a longer wait. A client 20 ms away hears it before it
+     * would send copies.
      */
-    FIRST_NOTICE(ofMillis(80)),
-    /** When it is told again. */
-    SECOND_NOTICE(ofMillis(130)),
+    FURTHER_NOTICE(ofMillis(100)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
     /**

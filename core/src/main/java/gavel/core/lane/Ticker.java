@@ -43,8 +43,13 @@ public final class Ticker {
     /** Each validator's latest tick, this one's included. */
     private final long[] numbers;
 
+    private final Laggards laggards;
     private final RunningMedian signingNs = new RunningMedian();
     private State state = State.IDLE;
+
+    /** The last that a quorum had sent, when the latest tick began here. */
+    private long quorumsNumber;
+
     private boolean wanted;
     private long beganNs;
     private long spokeNs;
@@ -57,11 +62,13 @@ public final class Ticker {
         this.numbers = new long[self.cluster().size()];
         this.spokeNs = self.host().monotonicNs() - 2 * Timer.LONGEST_TICK_SPACING.ns();
         this.beganNs = spokeNs;
+        this.laggards = new Laggards(numbers.length, self.validator(), spokeNs);
     }
 
     /** A peer's tick has arrived. Its latest number counts and not its highest, since it may have started again. */
     public void heard(int validator, long number) {
         numbers[validator - 1] = Math.clamp(number, 0, Long.MAX_VALUE / 2);
+        laggards.heard(validator, self.host().monotonicNs());
         wanted = true;
         advance();
     }
@@ -72,6 +79,11 @@ public final class Ticker {
             wanted = true;
             advance();
         }
+    }
+
+    /** Whether a validator has yet to send the tick before the last one that a quorum has sent. A mere straggler has sent that. */
+    public boolean lags(int validator) {
+        return numbers[validator - 1] < quorumsNumber - 1;
     }
 
     public boolean isIdle() {
@@ -114,6 +126,10 @@ public final class Ticker {
             // After the events that are waiting, since ticks that came during the preparation are among them.
             self.host().after(Duration.ZERO, () -> {
                 wanted = false;
+                quorumsNumber = nextNumber() - 1;
+                self.strain()
+                        .reportLaggards(laggards.judge(
+                                numbers, quorumsNumber, self.host().monotonicNs()));
                 steps.tick(Math.max(nextNumber(), ownNumber()));
             });
         }

@@ -8,17 +8,14 @@ import gavel.protocol.lane.Receipt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A client's question about several entries, which is answered when each of them has been. */
 public final class ClientRequest {
     private static final Answers.Answer PENDING = new Answers.Pending();
 
-    private static final int[] NOTICES_AT_MS = {Timer.FIRST_NOTICE.ms(), Timer.SECOND_NOTICE.ms()};
-
-    /** The most notices that a request gets: one from the port, and the further ones from here. */
-    public static final int NOTICES = 1 + NOTICES_AT_MS.length;
+    /** The most notices that a request gets: one from the port, and two more from here, which share a packet. */
+    public static final int NOTICES = 3;
 
     /** One entry's place in a request. It is answered exactly once. */
     public record Seat(ClientRequest request, int index) {
@@ -45,12 +42,11 @@ public final class ClientRequest {
     private final long connection;
     private int unanswered;
     private Runnable notice = () -> {};
-    private int notices;
+    private boolean noticed;
+    private long noticeAtNs;
     private int keep;
-    private long arrivedNs;
     private long heldSinceNs;
     private boolean hasEntries;
-    private boolean inABatch;
 
     public ClientRequest(int count, long connection, Consumer<Answers> reply) {
         this.connection = connection;
@@ -64,8 +60,9 @@ public final class ClientRequest {
         return new Answers.Refused(reason, reason.isAboutValidator() ? Timer.RETRY_HINT.ms() : 0);
     }
 
-    public ClientRequest noticing(long nowNs, Sender sender) {
-        arrivedNs = nowNs - sender.waitedNs();
+    /** @param expectedNs the wait that the first notice has told of. The client allows half as much again */
+    public ClientRequest noticing(long nowNs, Sender sender, long expectedNs) {
+        noticeAtNs = nowNs - sender.waitedNs() + Math.max(Timer.FURTHER_NOTICE.ns(), expectedNs * 7 / 5);
         heldSinceNs = nowNs;
         hasEntries = true;
         notice = sender.notice();
@@ -75,24 +72,17 @@ public final class ClientRequest {
 
     /** Only a process can tell that the wait is the whole cluster's, which its clients' copies would make longer. */
     void waitsForAcks(long nowNs) {
-        inABatch = true;
-        if (notices < NOTICES_AT_MS.length
-                && TimeUnit.NANOSECONDS.toMillis(nowNs - arrivedNs) >= NOTICES_AT_MS[notices]) {
-            notices++;
-            notice.run();
-        }
+        var _ = noticeIfQueued(nowNs);
     }
 
-    /**
-     * One that is in no batch when its first further notice is due will need them all, so they share a packet.
-     *
-     * @return false if it is too early to tell
-     */
+    /** Sends the further notices if they are due. Returns false if it is too early to tell. */
     public boolean noticeIfQueued(long nowNs) {
-        if (nowNs - arrivedNs < Timer.FIRST_NOTICE.ns()) {
+        if (nowNs - noticeAtNs < 0) {
             return false;
         }
-        for (; unanswered > 0 && !inABatch && notices < NOTICES_AT_MS.length; notices++) {
+        if (unanswered > 0 && !noticed) {
+            noticed = true;
+            notice.run();
             notice.run();
         }
         return true;

@@ -15,7 +15,7 @@ import static gavel.core.host.Timer.CONGESTED_SILENCE;
 import static gavel.core.host.Timer.CUT_WAIT;
 import static gavel.core.host.Timer.EARLY_TURN;
 import static gavel.core.host.Timer.FIRST_GUESS;
-import static gavel.core.host.Timer.FIRST_NOTICE;
+import static gavel.core.host.Timer.FURTHER_NOTICE;
 import static gavel.core.host.Timer.HEARTBEAT;
 import static gavel.core.host.Timer.HURRIED_ROUND;
 import static gavel.core.host.Timer.HURRY_BEFORE_CLOSE;
@@ -39,7 +39,6 @@ import static gavel.core.host.Timer.RECEIPT_LOOK;
 import static gavel.core.host.Timer.RECEIPT_WAIT;
 import static gavel.core.host.Timer.REFILL_LINGER;
 import static gavel.core.host.Timer.RETRY_HINT;
-import static gavel.core.host.Timer.SECOND_NOTICE;
 import static gavel.core.host.Timer.SILENCE;
 import static gavel.core.host.Timer.STALL;
 import static gavel.core.host.Timer.STALL_IF_SLOW;
@@ -120,7 +119,7 @@ class TimerTest {
 
     @Test
     void aClientHearsOfItsBatchOnlyIfTheReceiptIsLate() {
-        assertRising(3 * USUAL_TICK_MS, FIRST_NOTICE.ms(), SECOND_NOTICE.ms(), STALL.ms());
+        assertRising(3 * USUAL_TICK_MS, FURTHER_NOTICE.ms(), STALL.ms());
     }
 
     @Test

@@ -14,6 +14,7 @@ import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
 import gavel.protocol.bid.Entries;
 import gavel.wire.Digest;
+import gavel.wire.Wire;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -55,13 +56,13 @@ final class BidRoutes {
         Digest auction = request.auction();
         Optional<Integer> withinMs = request.number("withinMs", Integer.MAX_VALUE);
         int keep = request.number("keep", Limits.ENTRIES).orElse(0);
+        Optional<Integer> standbyFor = request.number("standbyFor", Integer.MAX_VALUE);
         entryBodies.read(request, body -> {
             Entries entries = Request.parse("the entries", () -> new Entries(body));
             long arrivedNs = System.nanoTime();
             requireAny(entries.count());
             boolean abridged =
                     entries.count() > 1 && request.number("abridged", 1).orElse(0) == 1;
-            metrics.received(entries.count());
             Consumer<Answers> reply =
                     answers -> answer(request, entries, abridged ? answers.abridged() : answers, arrivedNs);
             Consumer<Answers> proving = request.number("proveLate", 1).orElse(0) == 1
@@ -70,26 +71,42 @@ final class BidRoutes {
             long expectedMs = expectedMs();
             // A request that is sure to need every notice gets them in one packet, just when time is shortest.
             boolean isSlow = expectedMs > Timer.STRAIN.ms();
+            Runnable take = () -> backend.validator()
+                    .submit(auction, entries, sender(request, System.nanoTime() - arrivedNs, isSlow, keep), proving);
+            if (standbyFor.isPresent()) {
+                if (isSlow || !standBy(request, auction, standbyFor.get(), entries.count(), take)) {
+                    request.incoming().replyLazily();
+                }
+                return;
+            }
+            metrics.received(entries.count());
             if (withinMs.isPresent() && expectedMs > withinMs.get()) {
                 metrics.busy(Busy.TOO_SLOW_FOR_CLIENT, entries.count());
                 reply.accept(busy(entries.count()));
-            } else if (entryQueue.offer(
-                    request.caller(),
-                    entries.count(),
-                    () -> backend.validator()
-                            .submit(
-                                    auction,
-                                    entries,
-                                    sender(request, System.nanoTime() - arrivedNs, isSlow, keep),
-                                    proving))) {
+            } else if (entryQueue.offer(request.caller(), entries.count(), take)) {
                 for (int left = isSlow ? ClientRequest.NOTICES : 1; left > 0; left--) {
-                    request.incoming().notice();
+                    notice(request, TimeUnit.MILLISECONDS.toNanos(expectedMs));
                 }
             } else {
                 metrics.busy(Busy.PORT_QUEUE, entries.count());
                 reply.accept(busy(entries.count()));
             }
         });
+    }
+
+    /** Returns false if the core has no time for it. */
+    private boolean standBy(Request request, Digest auction, int owner, int entries, Runnable take) {
+        Incoming incoming = request.incoming();
+        return entryQueue.offer(
+                request.caller(),
+                entries,
+                () -> backend.validator().standBy(auction, owner, entries, takes -> {
+                    incoming.execute(takes ? () -> notice(request, 0) : incoming::replyLazily);
+                    if (takes) {
+                        metrics.received(entries);
+                        take.run();
+                    }
+                }));
     }
 
     void receipts(Request request) {
@@ -116,16 +133,22 @@ final class BidRoutes {
                 2 * entryQueue.behindNs() + backend.validator().receiptsTakeNs());
     }
 
+    private void notice(Request request, long leastWaitNs) {
+        request.incoming().notice(Wire.encode(backend.validator().outlook(leastWaitNs)));
+    }
+
     private static Answers busy(int count) {
         return Answers.all(count, ClientRequest.refusal(Reason.BUSY));
     }
 
-    private static Sender sender(Request request, long waitedNs, boolean hasAllNotices, int keep) {
-        Incoming incoming = request.incoming();
+    private Sender sender(Request request, long waitedNs, boolean hasAllNotices, int keep) {
+        long arrivedNs = System.nanoTime() - waitedNs;
         return new Sender(
                 request.caller().id(),
                 !request.caller().isUnknown(),
-                hasAllNotices ? () -> {} : () -> incoming.execute(incoming::notice),
+                hasAllNotices
+                        ? () -> {}
+                        : () -> request.incoming().execute(() -> notice(request, System.nanoTime() - arrivedNs)),
                 waitedNs,
                 keep);
     }

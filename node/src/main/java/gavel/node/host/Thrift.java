@@ -8,6 +8,8 @@ import java.util.function.BooleanSupplier;
  * follow each other without a break and no close is near. A quiet process has nothing to save, and a closing one no time.
  */
 public final class Thrift {
+    public static final Duration ENDS_BEFORE_A_CLOSE = Duration.ofSeconds(10);
+
     /** A longer time between two ticks is a break. */
     static final Duration BREAK = Duration.ofMillis(60);
 

@@ -183,9 +183,12 @@ final class FramedConnection extends ByteToMessageDecoder {
         }
 
         @Override
-        public void notice() {
+        public void notice(byte[] outlook) {
             if (!answered) {
-                replies.add(new Frames.ReplyHead(head.id(), 0, Frames.NOTICE, false).bytes(), NOTHING, 0);
+                replies.add(
+                        new Frames.ReplyHead(head.id(), outlook.length, Frames.NOTICE, false).bytes(),
+                        outlook,
+                        outlook.length);
             }
         }
 
@@ -218,11 +221,26 @@ final class FramedConnection extends ByteToMessageDecoder {
             end(status, body, body.length);
         }
 
+        @Override
+        public void replyLazily() {
+            if (finish()) {
+                replies.addLazily(new Frames.ReplyHead(head.id(), 0, 204, false).bytes());
+            }
+        }
+
+        /** Returns whether it had no answer yet. */
+        private boolean finish() {
+            if (answered) {
+                return false;
+            }
+            answered = true;
+            unanswered.remove(charge);
+            charge.end();
+            return true;
+        }
+
         private void end(int status, byte[] body, int ownBytes) {
-            if (!answered) {
-                answered = true;
-                unanswered.remove(charge);
-                charge.end();
+            if (finish()) {
                 replies.add(
                         new Frames.ReplyHead(head.id(), body.length, status, withoutQuorum).bytes(), body, ownBytes);
             }

@@ -82,7 +82,7 @@ public final class HttpIncoming implements Incoming {
 
     /** The notice is the reply's head, so there is no second. */
     @Override
-    public void notice() {
+    public void notice(byte[] outlook) {
         if (http.request().headers().contains(Urls.NOTICE_HEADER)
                 && !http.response().headWritten()
                 && begin(200)) {

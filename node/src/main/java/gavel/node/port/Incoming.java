@@ -49,7 +49,7 @@ public interface Incoming {
     Runnable after(long delayMs, Runnable step);
 
     /** Tells a client that wants to know that its entries have been taken, ahead of the reply. */
-    void notice();
+    void notice(byte[] outlook);
 
     /** Has the reply say that this process may lack the latest orders. For any thread. */
     void markWithoutQuorum();
@@ -60,6 +60,11 @@ public interface Incoming {
     /** Sends one reply of several. Only frames can carry more, so otherwise it is the last. */
     default void replyInPart(byte[] body) {
         reply(body);
+    }
+
+    /** An empty reply that nobody waits for, and that may stay here until the connection next sends something. */
+    default void replyLazily() {
+        reply(new byte[0]);
     }
 
     void reply(String mediaType, SharedBody body);

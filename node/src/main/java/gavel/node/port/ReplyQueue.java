@@ -19,6 +19,9 @@ final class ReplyQueue {
     /** What a waiting reply holds beside its body. */
     private static final int OVERHEAD_BYTES = 256;
 
+    /** Their client keeps each request until it has the reply. */
+    private static final int MOST_LAZY = 8;
+
     private record Reply(ByteBuffer head, ByteBuffer body, int heldBytes) {}
 
     private final Caller caller;
@@ -42,12 +45,24 @@ final class ReplyQueue {
 
     /** @param ownBytes how much of the body is kept for this reply alone */
     void add(byte[] head, byte[] body, int ownBytes) {
+        queue(head, body, ownBytes);
+        writeSoon();
+    }
+
+    /** Adds a reply without a body that can wait for a later one's packet. */
+    void addLazily(byte[] head) {
+        queue(head, new byte[0], 0);
+        if (replies.size() > MOST_LAZY) {
+            writeSoon();
+        }
+    }
+
+    private void queue(byte[] head, byte[] body, int ownBytes) {
         if (caller.isOpen()) {
             replies.add(new Reply(ByteBuffer.wrap(head), ByteBuffer.wrap(body), OVERHEAD_BYTES + ownBytes));
             peak.reach(replies.size());
             unsentBytes += head.length + body.length;
             heldBytes += OVERHEAD_BYTES + ownBytes;
-            writeSoon();
         }
     }
 

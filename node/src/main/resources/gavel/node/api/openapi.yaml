@@ -130,6 +130,12 @@ paths:
           in: query
           description: A validator whose receipts now take longer than this refuses at once as `busy`, and does no work on the entries.
           schema: {type: integer, minimum: 0}
+        - name: standbyFor
+          in: query
+          description: >-
+            The number of a validator that has been sent the same entries. This one takes them only if that one stalls within the next
+            few ticks, and otherwise answers 204.
+          schema: {type: integer, minimum: 0}
         - name: keep
           in: query
           description: >-

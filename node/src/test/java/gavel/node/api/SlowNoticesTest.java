@@ -65,7 +65,7 @@ class SlowNoticesTest {
                         links.loop().execute(() -> together.compareAndSet(false, notices.get() == 3));
                     }
                 };
-                links.loop().execute(() -> links.to(1).submit(bid, onNotice, _ -> {}, _ -> {}));
+                links.loop().execute(() -> links.to(1).submit(bid, _ -> onNotice.run(), _ -> {}, _ -> {}));
                 return together.get();
             });
         }

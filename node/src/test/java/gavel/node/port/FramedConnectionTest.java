@@ -265,7 +265,7 @@ class FramedConnectionTest {
 
         @Override
         public void end() {
-            request.notice();
+            request.notice(new byte[0]);
             request.reply(body.toByteArray());
         }
 

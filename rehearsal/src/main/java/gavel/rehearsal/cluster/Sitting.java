@@ -1,6 +1,8 @@
 package gavel.rehearsal.cluster;
 
 import gavel.node.port.Incoming;
+import gavel.protocol.api.Outlook;
+import gavel.wire.Wire;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -23,9 +25,11 @@ record Sitting(Supplier<Set<String>> lies) {
         }
         if (told.contains(WITH_NOTICE)) {
             // Three buy the longest wait that a client allows.
-            request.notice();
-            request.notice();
-            request.notice();
+            // The longest wait that it can ask for, and every validator named as one to keep away from.
+            byte[] outlook = Wire.encode(new Outlook(Integer.MAX_VALUE, Integer.MAX_VALUE));
+            request.notice(outlook);
+            request.notice(outlook);
+            request.notice(outlook);
         }
         return false;
     }

@@ -1,0 +1,112 @@
+package gavel.client;
+
+import static gavel.client.ScriptedCluster.SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.ManualTransport.Request;
+import gavel.client.policy.Errands;
+import gavel.protocol.api.Answers;
+import gavel.protocol.api.Outlook;
+import gavel.protocol.api.Reason;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The standby, and what a client makes of the outlook in a notice. */
+class StandbyTest extends OnScriptedCluster {
+    @Test
+    void aSecondValidatorStandsByForTheFirst() {
+        ManualTransport client = keeping();
+
+        client.send(entry(1));
+        client.runMs(15);
+
+        assertThat(client.standbys).singleElement().satisfies(standby -> {
+            assertThat(standby.owner()).isEqualTo(client.requests.getFirst().validator());
+            assertThat(standby.validator()).isNotEqualTo(standby.owner());
+        });
+    }
+
+    @Test
+    void noReasonIsGivenUntilTheStandbyHasDeclined() {
+        ManualTransport client = refusing();
+        CompletableFuture<Fate> fate = client.send(entry(1));
+        client.runMs(1_000);
+        assertThat(fate).isNotDone();
+        assertThat(client.pings).as("to fetch its answer").isGreaterThan(SIZE);
+
+        client.standbys.getFirst().listener().onFailure(false);
+
+        assertThat(fate).isCompletedWithValue(new Fate.Unknown(Reason.INSUFFICIENT_FUNDS));
+    }
+
+    @Test
+    void aStandbyThatNeverAnswersMayHaveTakenTheBid() {
+        ManualTransport client = refusing();
+
+        CompletableFuture<Fate> fate = client.send(entry(1));
+        client.runMs(8_000);
+
+        assertThat(fate).isCompletedWithValue(new Fate.Unknown());
+    }
+
+    @Test
+    void theNextBidKeepsAwayFromTheValidatorsThatANoticeHasNamed() {
+        ManualTransport client = keeping();
+        client.send(entry(1));
+        client.runMs(20);
+        int first = client.requests.getFirst().validator();
+        int unnamed = first % SIZE + 1;
+        notice(client, new Outlook(50, ~(1 << unnamed - 1)));
+
+        client.send(entry(2));
+        client.runMs(15);
+
+        assertThat(client.requests).extracting(Request::validator).containsExactly(first, first);
+        assertThat(client.standbys.getLast().validator()).isEqualTo(unnamed);
+    }
+
+    @Test
+    void aLongWaitThatWasToldOfCostsNoCopyAndNoFurtherStandby() {
+        ManualTransport client = keeping();
+        client.send(entry(1));
+        client.runMs(20);
+        notice(client, new Outlook(400, 0));
+
+        client.runMs(600);
+        assertThat(client.requests).hasSize(1);
+        client.send(entry(2));
+        assertThat(client.standbys).hasSize(1);
+    }
+
+    @Test
+    void noWordKeepsTheCopiesFromTheClose() {
+        ManualTransport client = keeping();
+        client.runMs(ManualTransport.CLOSE_MS - 700 - client.nowMs());
+        client.send(entry(1));
+        client.runMs(20);
+        notice(client, new Outlook(Integer.MAX_VALUE, 0));
+
+        client.runMs(420);
+
+        assertThat(client.requests).hasSize(Math.min(SIZE, 5));
+    }
+
+    private ManualTransport keeping() {
+        ManualTransport client = new ManualTransport(servers.cluster, SIZE, 1);
+        client.keeps = _ -> true;
+        return client;
+    }
+
+    private ManualTransport refusing() {
+        ManualTransport client = new ManualTransport(servers.cluster, SIZE, 1);
+        client.declinesStandbys = false;
+        client.script = _ -> Answers.all(1, new Answers.Refused(Reason.INSUFFICIENT_FUNDS, 0));
+        return client;
+    }
+
+    private static void notice(ManualTransport client, Outlook outlook) {
+        Errands.Listener listener = client.kept.getLast();
+        listener.onOutlook(outlook);
+        listener.onNotice();
+    }
+}
