@@ -133,7 +133,14 @@ public final class Link {
 
     private CompletableFuture<Reply> call(Call call, boolean repeatable, Runnable onNotice) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        add(new Request(call, repeatable, false, begin(call), _ -> onNotice.run(), reply::complete, reply::completeExceptionally));
+        add(new Request(
+                call,
+                repeatable,
+                false,
+                begin(call),
+                _ -> onNotice.run(),
+                reply::complete,
+                reply::completeExceptionally));
         return reply;
     }
 

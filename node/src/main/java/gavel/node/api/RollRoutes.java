@@ -48,7 +48,8 @@ final class RollRoutes {
 
     private void answer(Request request, BiConsumer<RollQuestion, Extract> then) {
         request.requireEdition();
-        Runnable cancelNotice = request.after(NOTICE_MS, () -> request.incoming().notice(new byte[0]));
+        Runnable cancelNotice =
+                request.after(NOTICE_MS, () -> request.incoming().notice(new byte[0]));
         bodies.read(
                 request,
                 body -> backend.checkSignature(request, () -> {

@@ -1,0 +1,109 @@
+// Makes the processes of one machine far apart, for kernels without netem. Linux only, and it needs CAP_NET_ADMIN.
+//
+//     distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT
+//
+// It reads a TUN device, and gives each packet back after half a round trip with its two addresses swapped. So a process that
+// dials the device's far address reaches a listener on this machine. A connection's packets stay in order. SIGTERM prints the counts.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <linux/if.h>
+#include <linux/if_tun.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <time.h>
+#include <unistd.h>
+
+enum { QUEUES = 4, FLOWS = 1 << 16, STEP_NS = 200000, STEPS = 1 << 13, SOURCE = 12, DESTINATION = 16, PORTS = 20 };
+
+struct packet {
+    struct packet *next;
+    size_t size;
+    unsigned char bytes[];
+};
+
+// Packets wait in a wheel with one list for each step of time.
+struct queue {
+    int device;
+    struct packet *first[STEPS], *last[STEPS];
+    int64_t latest_of_flow[FLOWS];
+};
+
+static double one_way_ms, jitter_ms, loss;
+static atomic_long carried, lost;
+
+static int64_t step_now(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return (now.tv_sec * 1000000000LL + now.tv_nsec) / STEP_NS;
+}
+
+static void hold(struct queue *queue, const unsigned char *bytes, size_t size, int64_t due) {
+    struct packet *packet = malloc(sizeof *packet + size);
+    *packet = (struct packet){.size = size};
+    memcpy(packet->bytes, bytes, size);
+    // The checksums do not depend on the addresses' order.
+    memcpy(packet->bytes + SOURCE, bytes + DESTINATION, 4);
+    memcpy(packet->bytes + DESTINATION, bytes + SOURCE, 4);
+    uint32_t ports;
+    memcpy(&ports, bytes + PORTS, 4);
+    int64_t *latest = &queue->latest_of_flow[ports * 2654435761u >> 16];
+    *latest = due > *latest ? due : *latest;
+    int at = *latest % STEPS;
+    *(queue->first[at] ? &queue->last[at]->next : &queue->first[at]) = packet;
+    queue->last[at] = packet;
+}
+
+static void *carry(void *argument) {
+    struct queue *queue = argument;
+    unsigned char bytes[1 << 16];
+    unsigned short dice[3] = {queue->device, getpid(), time(NULL)};
+    prctl(PR_SET_TIMERSLACK, 1000);
+    for (int64_t step = step_now();; nanosleep(&(struct timespec){0, STEP_NS}, NULL)) {
+        for (ssize_t size; (size = read(queue->device, bytes, sizeof bytes)) > 0;) {
+            if (erand48(dice) < loss) {
+                lost++;
+            } else {
+                hold(queue, bytes, size, step_now() + (one_way_ms + erand48(dice) * jitter_ms / 2) * 1e6 / STEP_NS);
+            }
+        }
+        for (int64_t now = step_now(); step < now; step++) {
+            for (struct packet **first = &queue->first[step % STEPS], *packet; (packet = *first); free(packet)) {
+                *first = packet->next;
+                carried += write(queue->device, packet->bytes, packet->size) > 0;
+            }
+        }
+    }
+}
+
+int main(int count, char **words) {
+    if (count != 5) {
+        fputs("usage: distance DEVICE ROUND_TRIP_MS JITTER_MS LOSS_PERCENT\n", stderr);
+        return 2;
+    }
+    one_way_ms = atof(words[2]) / 2, jitter_ms = atof(words[3]), loss = atof(words[4]) / 100;
+    sigset_t end;
+    sigemptyset(&end);
+    sigaddset(&end, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &end, NULL);
+    for (int i = 0; i < QUEUES; i++) {
+        struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE};
+        strncpy(request.ifr_name, words[1], IFNAMSIZ - 1);
+        struct queue *queue = calloc(1, sizeof *queue);
+        queue->device = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
+        pthread_t thread;
+        if (ioctl(queue->device, TUNSETIFF, &request) < 0 || pthread_create(&thread, NULL, carry, queue)) {
+            perror("distance");
+            return 1;
+        }
+    }
+    sigwait(&end, &(int){0});
+    printf("%ld packets carried, and %ld lost\n", carried, lost);
+}
