@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -51,6 +52,8 @@ final class ManualTransport implements Transport, Errands {
     final List<Standby> standbys = new ArrayList<>();
     boolean declinesStandbys = true;
 
+    IntPredicate isGone = _ -> false;
+
     int pings;
     int dials;
     int hangUps;
@@ -73,6 +76,10 @@ final class ManualTransport implements Transport, Errands {
             routes.use(validator);
         }
         runMs(1_000);
+    }
+
+    void connect(int validator) {
+        routes.use(validator);
     }
 
     CompletableFuture<Fate> send(Entries entry) {
@@ -131,7 +138,7 @@ final class ManualTransport implements Transport, Errands {
     @Override
     public void dial(int validator) {
         dials++;
-        if (!swamped) {
+        if (!swamped && !isGone.test(validator)) {
             var _ = after(4 * ONE_WAY_NS, () -> routes.onOpened(validator));
         }
     }

@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  *       wait is the whole cluster's, and while they come all four wait for the later time. That word may be a lie, so they
  *       go even then, but only a validator that is quick takes one.
  *   <li>When that has all failed, the trouble is everyone's. In such an {@link Outage} its {@link Waiter} sets the pace.
- *   <li>A burst first waits for its place in the client's {@link Window}.
+ *   <li>A burst first waits for its place in the client's {@link Window}. A request that has no open connection with room waits
+ *       in its {@link Berth}.
  * </ul>
  */
 public final class Delivery {
@@ -52,6 +53,7 @@ public final class Delivery {
     private final Lookout lookout;
     private final Waiter waiter;
     private final Standby standby;
+    private final Berth berth;
     private int waves;
     private long servedNs;
     private boolean examined;
@@ -70,6 +72,7 @@ public final class Delivery {
         this.deadline = new Deadline(transport, errands.closeNs());
         this.lookout = new Lookout(this, routes);
         this.standby = new Standby(this, routes);
+        this.berth = new Berth(this, routes);
         this.waiter = new Waiter(this, routes);
         this.place = routes.window.new Place(Parcel.queue(parcels, errands.auction()), parcels.size(), this::sendOne);
     }
@@ -90,19 +93,12 @@ public final class Delivery {
             waiter.tryOnce();
             return;
         }
-        boolean mayDial = routes.mayDialFreely();
-        long withinNs = waves == 0 && !burst ? routes.worthLeavingNs() : 0;
-        if (withinNs > 0 && routes.isBusy()) {
-            // A refusal costs most of a bid's packets, so it must now come only from a lane that has stopped.
-            withinNs = Math.max(withinNs, 2 * routes.trustNs());
-        }
-        if (isOver()) {
+        if (isOver() || (waves == 0 && berth.hold())) {
             return;
         }
-        if (send(1, withinNs, route -> mayDial || route.isLinked())) {
-            if (waves == 1) {
-                standby.backUp(attempts.flying.getLast());
-            }
+        boolean mayDial = routes.mayDialFreely();
+        Predicate<Route> wanted = route -> mayDial || route.isLinked();
+        if (waves == 0 ? sendFirst(wanted) : send(1, 0, wanted)) {
             takeAPlace();
         } else if (attempts.asked().size() < routes.cluster().size()) {
             takeAPlace();
@@ -111,6 +107,20 @@ public final class Delivery {
             attempts.tried = ValidatorSet.NONE;
             pause(0);
         }
+    }
+
+    /** Sends the first request, with its standby, if some validator is wanted. */
+    boolean sendFirst(Predicate<Route> wanted) {
+        long withinNs = burst ? 0 : routes.worthLeavingNs();
+        if (withinNs > 0 && routes.isBusy()) {
+            // A refusal costs most of a bid's packets, so it must now come only from a lane that has stopped.
+            withinNs = Math.max(withinNs, 2 * routes.trustNs());
+        }
+        boolean sent = send(1, withinNs, wanted);
+        if (sent) {
+            standby.backUp(attempts.flying.getLast());
+        }
+        return sent;
     }
 
     /** Sends a wave to the best of the wanted validators that are not silent and lack the entries, if there is one. */

@@ -380,7 +380,7 @@ public final class Routes {
         return nowNs + Math.max(untilNs - nowNs, Math.min(3 * waitNs, Patience.MEMORY_NS));
     }
 
-    private int count(Predicate<Route> wanted) {
+    int count(Predicate<Route> wanted) {
         int count = 0;
         for (Route route : routes) {
             count += wanted.test(route) ? 1 : 0;

@@ -6,7 +6,7 @@
  * <ul>
  *   <li>{@code Delivery} carries one request's entries until each has a fate. {@code Attempts} has whom it has
  *       asked, {@code Lookout} says when they are late, and {@code Parcels} weighs their answers. Its {@code Standby}
- *       has them at a second validator.
+ *       has them at a second validator, and its {@code Berth} holds them until a connection opens.
  *   <li>{@code Outage} spaces the tries while the whole cluster is in trouble. {@code Backlog} has a {@code Waiter}
  *       for each delivery meanwhile, and a {@code Convoy} carries them together.
  *   <li>{@code Routes} is the one table of what a client knows about each validator, and ranks them.

@@ -1,0 +1,44 @@
+package gavel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.client.ManualTransport.Request;
+import gavel.protocol.bid.Entries;
+import java.util.Collections;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No request waits for the handshake of a validator that is gone. */
+class BerthTest extends OnScriptedCluster {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aFirstBidGoesOnWhicheverConnectionOpens(int gone) {
+        ManualTransport client = new ManualTransport(servers.cluster, 0, 1);
+        client.keeps = _ -> true;
+        client.isGone = validator -> validator == gone;
+        client.connect(1);
+        client.connect(2);
+
+        client.send(entry(1));
+        client.runMs(55);
+
+        assertThat(client.requests).extracting(Request::validator).containsExactly(3 - gone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void aLargeBookGoesOnlyToValidatorsThatHaveAnswered(int gone) {
+        ManualTransport client = new ManualTransport(servers.cluster, 1, 1);
+        client.keeps = _ -> true;
+        client.isGone = validator -> validator == gone;
+        Entries request = Entries.concat(Collections.nCopies(256, entry(1)));
+
+        for (int i = 0; i < 16; i++) {
+            var _ = client.sendTogether(request);
+        }
+        client.runMs(95);
+
+        assertThat(client.requests).hasSize(16).extracting(Request::validator).doesNotContain(gone);
+        assertThat(client.requests.stream().map(Request::validator).distinct()).hasSizeGreaterThan(2);
+    }
+}
