@@ -37,7 +37,9 @@ paths:
     get:
       operationId: overview
       summary: The account, its funds, and the auctions, oldest first.
-      parameters: [{$ref: "#/components/parameters/stored"}]
+      parameters:
+        - {$ref: "#/components/parameters/stored"}
+        - {name: pushed, in: query, schema: {type: boolean}, description: "While pulses are taken, answer from the last push, which may be a second old."}
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         "202": {$ref: "#/components/responses/UnderWay"}
@@ -121,7 +123,7 @@ paths:
   /api/auctions/{auction}/pulse:
     get:
       operationId: pulse
-      summary: One validator's word on whether there is a quorum, and on the latest listing of this name.
+      summary: Whether there is a quorum, and the latest listing of this name, by the last push. Pushes stop within a minute of the last pulse.
       parameters: [{$ref: "#/components/parameters/auction"}]
       responses:
         "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/Pulse"}}}}

@@ -289,7 +289,7 @@ async function call<T>(path: string, body?: object, watcher?: Watcher): Promise<
   return collect(answer, watcher);
 }
 
-export const overview = () => call<Overview>("overview");
+export const overview = (pushed: boolean) => call<Overview>(pushed ? "overview?pushed=true" : "overview");
 export const storedOverview = () => call<Overview>("overview?stored=true");
 export const waiting = () => call<Waiting[]>("waiting");
 /** Whether the instruction is sure never to be sent. One that has failed is no longer listed afterwards. */

@@ -11,9 +11,8 @@ import { Trading } from "./trading.tsx";
 import { useBacklog } from "./unsent.tsx";
 import { sentence } from "./words.ts";
 
-/** An overview takes the word of 2q - n validators, and thousands of desks may be open. */
 const OVERVIEW_MS = 60_000;
-/** Validators count a deposit as held a moment after its receipt. */
+/** A change is pushed a moment after its receipt. */
 const HELD_AFTER_MS = 2_000;
 const RETRY_MS = 5_000;
 /** How long the page waits for the validators before it shows what the desk last heard. */
@@ -27,7 +26,15 @@ const timed = (said: Overview): Seen => ({
   clockAheadMs: said.clockNs === undefined ? undefined : toMs(BigInt(said.clockNs)) - Date.now(),
 });
 
-const look = async () => timed(await overview());
+let hasLooked = false;
+
+/** After the first, what the validators have pushed will do. */
+async function look() {
+  const seen = timed(await overview(hasLooked));
+  hasLooked = true;
+  return seen;
+}
+
 const recall = async () => timed(await storedOverview());
 
 interface AccountProps {

@@ -16,6 +16,7 @@ import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
 import gavel.protocol.Money;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.roll.Extract;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -89,7 +90,7 @@ class ExtractsTest {
             assertThat(player.run(player.home, "bid place south 30").exit()).isZero();
             long placedNs = Times.nowNs();
             await(() -> bids.stored().size() == 2);
-            while (watch.throughNs().orElse(0) < placedNs) {
+            while (watch.current().map(Extract::throughNs).orElse(0L) < placedNs) {
                 Thread.sleep(50);
             }
             assertThat(bids.storedStatement().conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);

@@ -269,14 +269,12 @@ class StaleAnswersTest {
                 "end",
                 "cancellation",
                 "finalState",
-                "readyValidators",
                 "fates",
                 "awaitsInheritance",
                 "status",
                 "auctionAt",
                 "clockNs",
-                "entries",
-                "hasOtherEntries"));
+                "entries"));
         assertThat(Stream.of(Reader.class.getMethods())
                         .filter(method -> method.getReturnType().equals(CompletableFuture.class))
                         .map(Method::getName))

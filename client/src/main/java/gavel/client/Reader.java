@@ -99,17 +99,6 @@ public final class Reader {
         return client.call(validator, shard, Call.get(Urls.STATUS)).thenApply(reply -> reply.as(Status.class));
     }
 
-    /** 2q - n validators whose processes in the shard say that they can give receipts. It fails if there are fewer. */
-    public CompletableFuture<List<Integer>> readyValidators(int shard) {
-        return new Inquiry<Integer>(
-                        client,
-                        shard,
-                        Call.get(Urls.STATUS),
-                        (validator, reply) ->
-                                verified(validator, reply.as(Status.class).ready()))
-                .agreed(_ -> true);
-    }
-
     /** The time by the validators' clocks, as {@link gavel.client.clock.ClusterClock#estimateNs} has it. */
     public CompletableFuture<Long> clockNs() {
         return client.clock().estimateNs();
@@ -521,29 +510,7 @@ public final class Reader {
             SlotPrefixes knownSlots,
             Extent extent,
             Duration patience) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent, cluster.overlap())
-                .start(patience);
-    }
-
-    /**
-     * Whether one validator shows an entry of the account that is not among these. That is its word alone, and so only a
-     * cheap hint that {@link #entries} is worth a call.
-     */
-    public CompletableFuture<Boolean> hasOtherEntries(
-            int validator, AuctionInfo auction, String account, SigningKey key, SlotPrefixes knownSlots) {
-        return hasOtherEntries(validator, auction, account, key, knownSlots, Extent.ALL);
-    }
-
-    /** The same for a part of the entries. */
-    public CompletableFuture<Boolean> hasOtherEntries(
-            int validator,
-            AuctionInfo auction,
-            String account,
-            SigningKey key,
-            SlotPrefixes knownSlots,
-            Extent extent) {
-        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent, 1)
-                .findsAnyAt(validator);
+        return new EntrySearch(client, auction, cluster.shardOf(account), key, knownSlots, extent).start(patience);
     }
 
     /**

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import gavel.client.clock.Times;
-import gavel.client.read.QuorumWatch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
 import gavel.protocol.Money;
@@ -63,23 +62,6 @@ class ReaderTest extends OnScriptedCluster {
         assertThat(reader.cancellation(cancelled).handle((_, failure) -> failure == null))
                 .succeedsWithin(SOON)
                 .isEqualTo(missing == 0);
-    }
-
-    @Test
-    void liarsCannotHideALostQuorumForMoreThanOneRoundOfLooks() {
-        QuorumWatch watch = new QuorumWatch(reader, 0);
-        servers.script = asked -> asked.reply(status(true));
-        int first = watch.look().join();
-        List<Integer> liars = List.of(first, watch.look().join(), watch.look().join());
-        assertThat(liars).hasSize(ScriptedCluster.LIARS);
-
-        servers.script = asked -> asked.reply(status(liars.contains(asked.validator())));
-        assertThat(IntStream.rangeClosed(0, ScriptedCluster.LIARS)
-                        .mapToObj(_ -> watch.look()
-                                .handle((_, failure) -> failure != null)
-                                .join()))
-                .contains(true)
-                .isSorted();
     }
 
     @ParameterizedTest

@@ -6,7 +6,6 @@ import gavel.client.ClusterException;
 import gavel.client.Doubt;
 import gavel.client.Futures;
 import gavel.client.clock.Times;
-import gavel.client.read.QuorumWatch;
 import gavel.client.trader.Award;
 import gavel.client.trader.Bids;
 import gavel.client.trader.Means;
@@ -47,9 +46,7 @@ final class Desk {
     private final Trader trader;
     private final PastClusters past;
     private final Shifts<Desk> shifts;
-    private final int shard;
-    private final QuorumWatch watch;
-    private final Chores glances = new Chores();
+    private final PageWatch watch;
     private volatile Optional<Long> clockAheadNs = Optional.empty();
 
     Desk(Client client, Trader trader, PastClusters past, Shifts<Desk> shifts) {
@@ -57,10 +54,9 @@ final class Desk {
         this.shifts = shifts;
         this.client = client;
         this.trader = trader;
-        this.shard = client.cluster().shardOf(trader.name());
-        this.watch = new QuorumWatch(client.reader(), shard);
+        this.watch = new PageWatch(trader);
         // So that a bid in the last seconds waits for no handshake.
-        var _ = client.connect(shard);
+        var _ = client.connect(client.cluster().shardOf(trader.name()));
         trader.warmUp();
     }
 
@@ -79,18 +75,32 @@ final class Desk {
         doubt.throwIfRaised();
         past.hear();
         try {
-            AccountInfo account = trader.account();
-            Balance balance = account.balance();
-            Means means = Means.read(trader, account, auctions);
-            Funds funds =
-                    new Funds(means.free().filter(_ -> means.doubt().isEmpty()), balance.held(), balance.charged());
-            return overview(auctions, Optional.of(funds), Optional.empty());
+            return overview(auctions, trader.account());
         } catch (ClusterException e) {
             if (!e.isRefusal()) {
                 throw e;
             }
             return overview(auctions, Optional.empty(), Optional.ofNullable(e.getMessage()));
         }
+    }
+
+    /** As the last push has it, which may be a second old. Without a recent one it asks the validators. */
+    Overview pushedOverview() {
+        return watch.current()
+                .filter(extract -> extract.schedule().successor().isEmpty())
+                .flatMap(trader::account)
+                .map(account -> {
+                    clockAheadNs = Optional.of(client.clock().guessNs() - Times.nowNs());
+                    return overview(trader.knownAuctions(), account);
+                })
+                .orElseGet(this::overview);
+    }
+
+    private Overview overview(List<AuctionInfo> auctions, AccountInfo account) {
+        Balance balance = account.balance();
+        Means means = Means.read(trader, account, auctions);
+        Funds funds = new Funds(means.free().filter(_ -> means.doubt().isEmpty()), balance.held(), balance.charged());
+        return overview(auctions, Optional.of(funds), Optional.empty());
     }
 
     /** As last heard, and without the funds. It needs no validator. */
@@ -110,15 +120,9 @@ final class Desk {
                 .findFirst();
     }
 
-    /** It also has that validator asked what other machines have sent, which then shows in the stored statement. */
+    /** While a page asks, what other machines send shows in the stored statement. */
     Pulse pulse(Digest id) {
-        AuctionInfo auction = locate(id).auction();
-        Pulse pulse = Pulse.take(client.reader(), watch, shard, auction.name());
-        pulse.witness()
-                .filter(_ -> !auction.hasEnded())
-                .ifPresent(
-                        witness -> glances.start(id, () -> trader.bids(auction).glance(witness)));
-        return pulse;
+        return watch.pulse(locate(id).auction().name());
     }
 
     /** Throws if the auction does not end soon, and the page then asks again. */

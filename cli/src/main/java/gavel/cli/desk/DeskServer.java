@@ -108,10 +108,7 @@ final class DeskServer implements AutoCloseable {
                         .orElse(Tickets.GONE)
                         .send(http));
         router.get("/api/waiting").handler(http -> new Answer(200, backlog.list()).send(http));
-        serve(
-                router.get("/api/overview"),
-                (http, _) ->
-                        stored(http) ? desk.get().storedOverview() : desk.get().overview());
+        serve(router.get("/api/overview"), (http, _) -> overview(desk.get(), http));
         serve(router.post("/api/files/:kind"), (http, _) -> Form.read(kind(http), fileName(http), bytes(http)));
         serve(router.get(AUCTION + "bids"), (http, progress) -> statement(desk.get(), http, progress));
         serve(router.get(AUCTION + "listing"), (http, _) -> desk.get().listing(auction(http)));
@@ -260,6 +257,13 @@ final class DeskServer implements AutoCloseable {
     }
 
     /** Whether the answer is to come from the folder alone. */
+    private static Desk.Overview overview(Desk desk, RoutingContext http) {
+        if (stored(http)) {
+            return desk.storedOverview();
+        }
+        return Boolean.parseBoolean(http.request().getParam("pushed")) ? desk.pushedOverview() : desk.overview();
+    }
+
     private static boolean stored(RoutingContext http) {
         return Boolean.parseBoolean(http.request().getParam("stored"));
     }

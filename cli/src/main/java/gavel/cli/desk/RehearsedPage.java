@@ -33,12 +33,12 @@ public final class RehearsedPage implements DeskPage {
             insist(desk::overview);
             insist(read);
             poll(polls, PULSE, () -> desk.pulse(id));
-            poll(polls, READ, desk::overview);
+            poll(polls, READ, desk::pushedOverview);
             poll(polls, READ, read);
             poll(polls, PULSE, new Funds(desk, changes));
             Thread.sleep(Duration.ofNanos(auction.closeNs() - Times.nowNs()));
             insist(() -> desk.end(id));
-            insist(desk::overview);
+            insist(desk::pushedOverview);
             polls.execute(() -> attempt(read));
             insist(() -> desk.awards(id));
         } finally {
@@ -65,7 +65,7 @@ public final class RehearsedPage implements DeskPage {
             hadChanged = now != shown;
             shown = now;
             if (isDue) {
-                var _ = desk.overview();
+                var _ = desk.pushedOverview();
             }
         }
     }

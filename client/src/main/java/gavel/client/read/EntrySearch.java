@@ -84,22 +84,15 @@ public final class EntrySearch {
     /** When it began, or last had an honest validator's page held up by the line. */
     private volatile long freshNs = began.stopwatchNs();
 
-    /** @param witnesses how many validators must call a key the account's */
     public EntrySearch(
-            Client client,
-            AuctionInfo auction,
-            int shard,
-            SigningKey key,
-            SlotPrefixes knownSlots,
-            Extent extent,
-            int witnesses) {
+            Client client, AuctionInfo auction, int shard, SigningKey key, SlotPrefixes knownSlots, Extent extent) {
         this.extent = extent;
         this.client = client;
         this.cluster = client.cluster();
         this.auction = auction;
         this.shard = shard;
         this.key = key;
-        this.findings = new Findings(auction.id(), shard, witnesses, key.verifyingKey(), knownSlots);
+        this.findings = new Findings(auction.id(), shard, cluster.overlap(), key.verifyingKey(), knownSlots);
     }
 
     public CompletableFuture<FoundEntries> start(Duration patience) {
@@ -118,22 +111,6 @@ public final class EntrySearch {
                             }
                         },
                         Thread::startVirtualThread);
-    }
-
-    public CompletableFuture<Boolean> findsAnyAt(int validator) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try (ExecutorService thread = Executors.newVirtualThreadPerTaskExecutor()) {
-                        var _ = thread.<Sample>invokeAll(
-                                List.of(() -> list(validator, signatures())),
-                                LONGEST_STALL.toNanos(),
-                                TimeUnit.NANOSECONDS);
-                    } catch (InterruptedException e) {
-                        throw new CompletionException(e);
-                    }
-                    return findings.count() > 0;
-                },
-                Thread::startVirtualThread);
     }
 
     /**

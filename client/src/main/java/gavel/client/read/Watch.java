@@ -55,8 +55,8 @@ public final class Watch implements AutoCloseable {
         boolean keep(Extract extract, RollQuestion question);
     }
 
-    /** @param at when the validators' time was {@code throughNs} */
-    private record Kept(long throughNs, Moment at) {}
+    /** @param at when the validators' time was its {@link Extract#throughNs} */
+    private record Pushed(int validator, Extract extract, Moment at) {}
 
     private final Client client;
     private final int shard;
@@ -69,7 +69,8 @@ public final class Watch implements AutoCloseable {
     private @Nullable Feed feed;
     private Duration pause = Duration.ZERO;
 
-    private volatile Optional<Kept> kept = Optional.empty();
+    private volatile Optional<Pushed> verified = Optional.empty();
+    private volatile Optional<Pushed> kept = Optional.empty();
     private volatile boolean closed;
 
     /** @param prompt whether a change is to come within a second, and not only with the next regular push */
@@ -87,13 +88,19 @@ public final class Watch implements AutoCloseable {
         return this;
     }
 
-    /** The validators' time before which the keeper has had every receipt and order. It is empty if the last push is overdue. */
-    public OptionalLong throughNs() {
+    /** The last extract that the keeper has taken whole, unless the next is overdue. */
+    public Optional<Extract> current() {
+        return kept.filter(this::isRecent).map(Pushed::extract);
+    }
+
+    /** The validator that has lately shown that a quorum works, if one has. */
+    public Optional<Integer> witness() {
+        return verified.filter(this::isRecent).map(Pushed::validator);
+    }
+
+    private boolean isRecent(Pushed push) {
         Moment now = Moment.now();
-        return kept.stream()
-                .filter(it -> it.at().runsTo(now) && it.at().until(now).compareTo(period().plus(LATE)) < 0)
-                .mapToLong(Kept::throughNs)
-                .findAny();
+        return push.at().runsTo(now) && push.at().until(now).compareTo(period().plus(LATE)) < 0;
     }
 
     private Duration period() {
@@ -127,7 +134,8 @@ public final class Watch implements AutoCloseable {
 
     /** Every watcher of a validator may have lost it at once. */
     private void beginLater() {
-        pause = Duration.ofNanos(Math.clamp(2 * pause.toNanos(), PROMPT.toNanos(), LONGEST_PAUSE.toNanos()));
+        pause = Duration.ofNanos(
+                Math.clamp(2 * pause.toNanos(), PROMPT.toNanos(), (prompt ? period() : LONGEST_PAUSE).toNanos()));
         var _ = links.loop().after(links.random().nextLong(pause.toNanos()), () -> {
             var _ = start();
         });
@@ -209,12 +217,14 @@ public final class Watch implements AutoCloseable {
             aheadNs = OptionalLong.of(Math.max(sentNs, aheadNs.orElse(sentNs)));
             throughNs = Math.max(throughNs, Math.clamp(extract.throughNs(), 0, passedNs) - aheadNs.getAsLong());
 
+            verified = Optional.of(
+                    new Pushed(validator, extract, came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
+            Optional<Pushed> pushed = verified;
             if (!closed && !keeper.keep(extract, moved)) {
                 throw new CancellationException();
             }
             moved = moved.after(extract);
-            kept = Optional.of(
-                    new Kept(extract.throughNs(), came.minus(Duration.ofNanos(came.stopwatchNs() - throughNs))));
+            kept = pushed;
         }
 
         void leave() {

@@ -194,13 +194,6 @@ public final class Bids {
         return statement.bids();
     }
 
-    /** Asks one validator for entries that the folder lacks, and reads a quorum if it has any. Cheap enough for every few seconds. */
-    public void glance(int validator) {
-        if (new ListingRead(trader, auction.info()).hasNewsAt(validator)) {
-            var _ = Survey.await(auction.survey.start(Survey.Depth.WHOLE));
-        }
-    }
-
     /** Whether {@link #resend} has anything to do. It asks nothing. */
     public boolean hasUnfinished() {
         return !auction.info().hasEnded() && !auction.look(Bids::unfinished).isEmpty();
@@ -242,18 +235,14 @@ public final class Bids {
         return new ListingRead(trader, auction.info()).terms().listing();
     }
 
-    /** Starts the first read, and returns at once. It is optional, and any trouble shows with the next request. */
+    /** Has the folder {@link Trader#watch kept current}, and returns at once. It is optional, and any trouble shows with the next request. */
     public void getReady() {
-        getReady(Survey.Depth.WHOLE);
+        trader.keepCurrent();
     }
 
-    /** The same for a trader that will be given one request and no other. That may not need all that a folder far behind lacks. */
+    /** Starts the first read of a trader that will be given one request and no other. That may not need all that a folder far behind lacks. */
     public void getReadyForOne() {
-        getReady(Survey.Depth.PAGE);
-    }
-
-    private void getReady(Survey.Depth depth) {
-        var _ = auction.survey.start(depth).thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
+        var _ = auction.survey.start(Survey.Depth.PAGE).thenRunAsync(trader.stores::flush, Thread::startVirtualThread);
     }
 
     private static List<Word> unfinished(View view) {

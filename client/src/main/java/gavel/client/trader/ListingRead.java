@@ -139,19 +139,6 @@ record ListingRead(Trader trader, AuctionInfo auction) {
                         progress);
     }
 
-    /** Whether one validator shows an entry that the folder lacks. */
-    boolean hasNewsAt(int validator) {
-        return Futures.join(trader.client
-                .reader()
-                .hasOtherEntries(
-                        validator,
-                        auction,
-                        trader.name(),
-                        trader.keys.likeliest(),
-                        knownSlots(),
-                        Extent.without(Omission.below(skipping(Skipping::below), IntStream.empty()))));
-    }
-
     /** @param omission what it need not ask about, of the folder's own single entries */
     void lookUp(Omission omission, Progress progress) {
         trader.sender(auction.id()).lookUp(inDoubt -> mayHaveReceipts(inDoubt, omission), progress);

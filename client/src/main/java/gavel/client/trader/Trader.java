@@ -9,14 +9,18 @@ import gavel.client.clock.Moment;
 import gavel.client.read.Watch;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Listing;
+import gavel.protocol.Money;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.ledger.Stage;
+import gavel.protocol.roll.Extract;
+import gavel.protocol.roll.Own;
 import gavel.protocol.tally.CertifiedResult;
 import gavel.protocol.tally.LotResult;
 import gavel.protocol.tally.RevealedRow;
 import gavel.protocol.tally.Win;
 import gavel.wire.Digest;
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +49,7 @@ public final class Trader {
     /** The auctions of the books that are being set, once for each. */
     final Collection<Digest> booksUnderWay = new ConcurrentLinkedQueue<>();
 
+    private final AtomicBoolean isWatched = new AtomicBoolean();
     private final AccountFolder folder;
     private final Supplier<Moment> given;
     private final PerListing<OwnAuction> auctions = new PerListing<>(id -> new OwnAuction(this, id));
@@ -140,7 +145,33 @@ public final class Trader {
      * @param changed runs after each push that may have changed something, on a thread of its own
      */
     public Watch watch(boolean prompt, Runnable changed) {
+        isWatched.set(true);
         return new Watch(client, shard, prompt, new Watching(this, changed)).start();
+    }
+
+    /** Until the client is closed, unless the program has chosen a watch of its own. */
+    void keepCurrent() {
+        if (!isWatched.getAndSet(true)) {
+            var _ = watch(false, () -> {});
+        }
+    }
+
+    /** The account as a watch's {@link Watch#current} extract has it, with what the folder's bids hold, if it can read them all. */
+    public Optional<AccountInfo> account(Extract current) {
+        return current.own()
+                .map(Own::account)
+                .filter(info -> info.admissions().stream()
+                        .allMatch(it -> current.holding(it.auction()).isPresent()))
+                .map(info -> new AccountInfo(info.balance().withHeld(held(info)), info.admissions()));
+    }
+
+    private Money held(AccountInfo account) {
+        return Funds.capped(account.admissions().stream()
+                .map(it -> auction(it.auction())
+                        .look(view -> view.present().hasLimit()
+                                ? BigInteger.ZERO
+                                : view.present().holdings().cents()))
+                .reduce(BigInteger.ZERO, BigInteger::add));
     }
 
     /** As the folder last heard them. It asks nothing, so it serves in an outage. */

@@ -7,6 +7,7 @@ import gavel.client.Client;
 import gavel.client.Fate;
 import gavel.client.Network;
 import gavel.client.clock.Times;
+import gavel.client.net.Call;
 import gavel.core.message.LaneMessage;
 import gavel.core.message.LogMessage;
 import gavel.core.message.Message;
@@ -19,6 +20,7 @@ import gavel.protocol.Listing;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.EntryQuestion;
+import gavel.protocol.api.Replies;
 import gavel.protocol.api.SlotPrefixes;
 import gavel.protocol.api.Urls;
 import gavel.protocol.bid.Entries;
@@ -34,6 +36,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,12 +131,22 @@ class RefillingTest {
             withheld.set(false);
             LocalRoster.await("the entries are served", () -> askForOwnEntries(http, cluster, auction) == 200);
             AuctionInfo info = network.client().reader().auction("open").join();
-            assertThat(network.client()
-                            .reader()
-                            .hasOtherEntries(LAST, info, "anna", ANNA, SlotPrefixes.NONE)
-                            .join())
-                    .isTrue();
+            assertThat(entriesAtLast(network.client(), info).count()).isPositive();
         }
+    }
+
+    private static Entries entriesAtLast(Client client, AuctionInfo auction) {
+        byte[] groups = new byte[SlotPrefixes.GROUPS / Byte.SIZE];
+        Arrays.fill(groups, (byte) -1);
+        EntryQuestion question = EntryQuestion.sign(
+                client.cluster(),
+                auction.id(),
+                ANNA,
+                new EntryQuestion.Body(LAST, false, false, 0, groups, new byte[0]));
+        return client.call(LAST, 0, Call.post(Urls.withEdition(Urls.ownEntries(auction.id())), Wire.encode(question)))
+                .join()
+                .as(Replies.OwnEntries.class)
+                .entries();
     }
 
     /** A cluster at which Anna is enrolled. */
