@@ -11,6 +11,7 @@ import gavel.client.trader.Consent;
 import gavel.client.trader.Outcome;
 import gavel.client.trader.OwnBid;
 import gavel.client.trader.Progress;
+import gavel.client.trader.Request;
 import gavel.client.trader.Slip;
 import gavel.client.trader.Trader;
 import gavel.client.trader.Wish;
@@ -65,10 +66,7 @@ class ExtractsTest {
     @Test
     void aFolderThatLacksMoreThanAnExtractHasFindsItAllAndThenGoesByExtracts() throws Exception {
         Bids main = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
-        List<Wish> rows = IntStream.range(0, 1_500)
-                .mapToObj(i -> Wish.of("east", new Money(100), Optional.of(new Money(300)), "")
-                        .onLine("" + (i + 1)))
-                .toList();
+        List<Wish> rows = largeBook();
         Futures.join(main.putBook(rows, Consent.of(Slip.Kind.values())));
         Bids standby =
                 new Trader(venue.newClient(), AccountFolder.open(player.bareKey(player.home))).bids(player.auction());
@@ -77,6 +75,16 @@ class ExtractsTest {
         venue.weather.asked.clear();
         assertThat(standby.refresh(Progress.NONE)).hasSize(1 + rows.size());
         assertThat(asked()).containsOnly("roll");
+    }
+
+    @Test
+    void aLargeBookIsReadBackWithoutASearch() {
+        Bids bids = new Trader(venue.newClient(), AccountFolder.open(player.home)).bids(player.auction());
+        venue.weather.asked.clear();
+        Outcome outcome = bids.send(new Request.Book(largeBook()), Consent.of(Slip.Kind.values()), Progress.NONE);
+
+        assertThat(outcome.conclusion()).isEqualTo(Outcome.Conclusion.CONFIRMED);
+        assertThat(asked()).doesNotContain("account-entries");
     }
 
     @Test
@@ -117,6 +125,13 @@ class ExtractsTest {
             await(() -> bids.storedStatement().caveats().toString().contains("revoked"));
             assertThat(bids.stored()).extracting(OwnBid::lot).containsExactly("north");
         }
+    }
+
+    private static List<Wish> largeBook() {
+        return IntStream.range(0, 1_500)
+                .mapToObj(i -> Wish.of("east", new Money(100), Optional.of(new Money(300)), "")
+                        .onLine("" + (i + 1)))
+                .toList();
     }
 
     private void await(BooleanSupplier condition) throws InterruptedException {

@@ -12,6 +12,7 @@ import gavel.client.policy.Timer;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.api.Limits;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.roll.Cursor;
@@ -164,7 +165,9 @@ public final class RollReader {
         /** If the cluster or the line is slow, more questions would only slow it further. A liar gains a second by saying so. */
         private void widenUnlessArriving() {
             if (noticed || links.isReceivingFromAny(order.subList(0, asked))) {
-                timer = links.loop().after(3 * PATIENCE.toNanos(), this::widen);
+                boolean isLarge = holder.filter(it -> it.mostEntries() > Limits.OWN_ENTRIES)
+                        .isPresent();
+                timer = links.loop().after(isLarge ? LONGEST.toNanos() : 3 * PATIENCE.toNanos(), this::widen);
             } else {
                 widen();
             }

@@ -73,7 +73,7 @@ public final class Watch implements AutoCloseable {
     private volatile Optional<Pushed> kept = Optional.empty();
     private volatile boolean closed;
 
-    /** @param prompt whether a change is to come within a second, and not only with the next regular push */
+    /** If it is prompt, a change comes within a second, and not only with the next regular push. */
     public Watch(Client client, int shard, boolean prompt, Keeper keeper) {
         this.client = client;
         this.shard = shard;

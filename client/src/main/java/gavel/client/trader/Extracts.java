@@ -3,17 +3,19 @@ package gavel.client.trader;
 import gavel.client.Futures;
 import gavel.client.read.RollReader;
 import gavel.protocol.api.AccountInfo;
+import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Cursor;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.Own;
 import gavel.protocol.roll.RollQuestion;
+import gavel.wire.Digest;
 import java.util.List;
 import java.util.Optional;
 
 /** Gets the account's {@link Extract}s, and takes the auctions and the admissions from them. Thread-safe. */
 record Extracts(Trader trader) {
     /** In an answer that somebody waits for. A folder that may lack more leaves it to a search, which sends only what it does lack. */
-    static final int FEW = 1_024;
+    private static final int FEW = 1_024;
 
     /**
      * One that has verified, and shows the account.
@@ -22,6 +24,12 @@ record Extracts(Trader trader) {
      * @param isPushed whether it came unasked
      */
     record Shown(Extract extract, RollQuestion question, boolean isPushed) {}
+
+    /** A book that it has just sent comes back in the extract too, so that reading it back takes no search of the whole history. */
+    Optional<Shown> read(Digest auction) {
+        int added = trader.stores.look(() -> trader.stores.of(auction).words().addedSinceCursor());
+        return read(added < Limits.EXTRACT_ENTRIES - FEW ? FEW + added : FEW);
+    }
 
     /** One that was signed after this call, unless none comes soon or the likeliest key may not read. */
     Optional<Shown> read(int mostEntries) {

@@ -48,7 +48,7 @@ record ListingRead(Trader trader, AuctionInfo auction) {
 
     /** Returns why a quorum has not shown everything, if it has not. */
     Optional<ClusterException> read(Survey.Depth depth, Progress progress) {
-        return read(depth, progress, auction.hasEnded() ? Optional.empty() : new Extracts(trader).read(Extracts.FEW));
+        return read(depth, progress, auction.hasEnded() ? Optional.empty() : new Extracts(trader).read(auction.id()));
     }
 
     /** It searches only if the extract does not have all that the folder lacks. */

@@ -190,6 +190,7 @@ final class Stores {
 
         Word add(Fact.Sealed sealed) {
             unwritten.add(words().add(sealed));
+            words.noteAdded();
             return unwritten.getLast();
         }
 

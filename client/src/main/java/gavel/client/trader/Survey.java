@@ -169,7 +169,7 @@ final class Survey {
         trader.keys.reload();
         Optional<Extracts.Shown> shown = info().hasEnded()
                 ? Optional.empty()
-                : new Extracts(trader).read(depth == Depth.TIME ? 0 : Extracts.FEW);
+                : depth == Depth.TIME ? new Extracts(trader).read(0) : new Extracts(trader).read(auction);
         return shown.isPresent() && depth == Depth.TIME ? Reading.PARTIAL : read(depth, shown);
     }
 

@@ -67,6 +67,7 @@ final class Words {
     private Cursor cursor;
 
     private int recalls;
+    private int addedSinceCursor;
 
     /** The revision of the book that the last {@link Shortcut} began at, unless something has since turned up that reaches below it. */
     private long horizon;
@@ -173,7 +174,19 @@ final class Words {
 
     /** It has every entry up to {@code shown}, provided that it has lost none of the slots that it had when it began to read them. */
     void advance(Cursor shown, int recallsBefore) {
-        cursor = recalls == recallsBefore ? cursor.plus(shown) : cursor;
+        if (recalls == recallsBefore) {
+            cursor = cursor.plus(shown);
+            addedSinceCursor = 0;
+        }
+    }
+
+    /** How many entries this process has sealed that an extract may yet show. */
+    int addedSinceCursor() {
+        return addedSinceCursor;
+    }
+
+    void noteAdded() {
+        addedSinceCursor++;
     }
 
     int recalls() {

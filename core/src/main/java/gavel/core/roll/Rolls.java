@@ -76,7 +76,7 @@ public final class Rolls {
     private final Map<Kind, Gathering> gatherings = new EnumMap<>(Kind.class);
     private final Map<Long, RollCaller> callers = new HashMap<>();
 
-    /** @param replicas of the unsettled auctions with lines */
+    /** The replicas are those of the unsettled auctions with lines. */
     public Rolls(Self self, ControlLog log, Supplier<List<Replica>> replicas) {
         this.self = self;
         this.ledger = log.ledger();

@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import gavel.core.roll.Rolls;
 import gavel.node.port.FairQueue;
+import gavel.protocol.api.Limits;
 import gavel.protocol.roll.Asker;
 import gavel.protocol.roll.Extract;
 import gavel.protocol.roll.RollQuestion;
@@ -22,11 +23,13 @@ final class RollRoutes {
     private final Backend backend;
     private final Bodies bodies = new Bodies(MOST_BYTES, "a question has at most " + MOST_BYTES + " bytes", 8 << 20);
     private final FairQueue extracts;
+    private final FairQueue books;
     private final Watchers watchers;
 
     RollRoutes(Backend backend) {
         this.backend = backend;
         this.extracts = backend.readers("api-extracts-", 1, 0);
+        this.books = backend.readers("api-books-", 1, 0);
         this.watchers = new Watchers(backend);
     }
 
@@ -59,10 +62,11 @@ final class RollRoutes {
                         throw new Problem(Problem.Kind.UNAUTHORIZED, "the question is not signed for this validator");
                     }
                     Asker asker = question.asker(0);
-                    Consumer<Optional<Rolls.Proof>> reply = proof -> request.on(extracts, () -> {
-                        cancelNotice.run();
-                        then.accept(question, extract(request, question, proof));
-                    });
+                    Consumer<Optional<Rolls.Proof>> reply =
+                            proof -> request.on(question.mostEntries() > Limits.OWN_ENTRIES ? books : extracts, () -> {
+                                cancelNotice.run();
+                                then.accept(question, extract(request, question, proof));
+                            });
                     backend.onCore(
                             request,
                             () -> Backend.change(

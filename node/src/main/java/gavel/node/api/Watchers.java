@@ -72,8 +72,10 @@ final class Watchers {
         request.on(pushes, () -> {
             Watcher watcher = new Watcher(request, question, prompt);
             Name name = new Name(request.caller(), question.nonce());
-            if (watchers.containsKey(name)) {
-                throw new Problem(Problem.Kind.MALFORMED, "this connection has a watch with that nonce");
+            if (watchers.containsKey(name) || question.mostEntries() > Limits.OWN_ENTRIES) {
+                throw new Problem(
+                        Problem.Kind.MALFORMED,
+                        "a watch needs a nonce of its own, and asks for at most " + Limits.OWN_ENTRIES + " entries");
             }
             add(name, watcher);
             push(watcher, first);

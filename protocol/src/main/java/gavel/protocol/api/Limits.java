@@ -18,6 +18,9 @@ public final class Limits {
     /** An account's own entries in one reply. */
     public static final int OWN_ENTRIES = 4_096;
 
+    /** The same in an extract, for each auction. */
+    public static final int EXTRACT_ENTRIES = 32_768;
+
     /** The most that a validator lists of a revoked or suspended key's entries, so that a thief cannot slow the next key. */
     public static final int VOID_ENTRIES = 1_024;
 

@@ -15,7 +15,7 @@ public record Amendments(Digest auction, int orders, List<Signed> lots) {
     private static final Comparator<Signed> AS_SIGNED =
             Comparator.comparingLong(Signed::height).thenComparingLong(Signed::issuedNs);
 
-    /** @param height how many blocks the log had when it was signed */
+    /** A level, with how many blocks the log had when it was signed. */
     public record Signed(Capacity.Level level, long height, long issuedNs) {}
 
     Amendments with(List<Capacity.Level> levels, long height, long issuedNs) {

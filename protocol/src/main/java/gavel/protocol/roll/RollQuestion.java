@@ -30,10 +30,10 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
         if (known.size() > Ledger.MAX_UNSETTLED
                 || known.stream().anyMatch(cursor -> cursor.chains().size() > MOST_CHAINS)
                 || mostEntries < 0
-                || mostEntries > Limits.OWN_ENTRIES) {
+                || mostEntries > Limits.EXTRACT_ENTRIES) {
             throw new IllegalArgumentException(
                     "it must have at most %d cursors of %d chains, and ask for at most %d entries"
-                            .formatted(Ledger.MAX_UNSETTLED, MOST_CHAINS, Limits.OWN_ENTRIES));
+                            .formatted(Ledger.MAX_UNSETTLED, MOST_CHAINS, Limits.EXTRACT_ENTRIES));
         }
     }
 
@@ -83,7 +83,7 @@ public record RollQuestion(Digest nonce, Optional<Signed> signed, List<Cursor> k
         return signed.stream().allMatch(it -> it.key.verify(SIGNED.hash(cluster.id(), validator, nonce), it.signature));
     }
 
-    /** @param serial differs for each extract, so that a leaf that stays the same does not show as such */
+    /** The serial differs for each extract, so that a leaf that stays the same does not show as such. */
     public Asker asker(long serial) {
         return new Asker(SALT.hash(nonce, serial), signed.map(Signed::key));
     }
