@@ -21,7 +21,7 @@ public sealed interface RollMessage extends Message {
     @Tag(181)
     record Recall(long number, List<Frontier> frontiers) implements RollMessage {}
 
-    /** @param vote dated when the call came */
+    /** The vote is dated when the call came. */
     @Tag(182)
     record Signed(long number, Digest statement, Vote vote) implements RollMessage {}
 }
