@@ -185,6 +185,7 @@ public final class Node implements AutoCloseable {
             Predicate<Incoming> requests)
             throws IOException {
         Group.warmUp();
+        CompletableFuture<Void> libraries = Libraries.loadAhead();
         Seat seat = Seat.read(config);
         Jvm.whyNoVectors().ifPresent(seat.site().log(Node.class)::warn);
         Seat adjusted =
@@ -192,6 +193,7 @@ public final class Node implements AutoCloseable {
         Database database =
                 new DataFolder(config.data()).open(seat.cluster(), seat.site().self());
         boolean isFilled = Recovery.isFilled(database);
+        libraries.join();
         Node node = new Node(adjusted, database, wrap, inbound, requests);
         node.hasRoom = isFilled
                 ? node.monitor.recovered()

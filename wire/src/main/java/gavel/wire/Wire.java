@@ -21,6 +21,11 @@ import java.util.function.Function;
 public final class Wire {
     private Wire() {}
 
+    /** Derives the type's encoding now, and not when it is first used. */
+    public static void prepare(Class<?> type) {
+        var _ = Codecs.of(type);
+    }
+
     /** Encodes a value as its own class, so with no tag. */
     public static byte[] encode(Object value) {
         return concat(value);

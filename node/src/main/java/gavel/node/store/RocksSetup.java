@@ -13,7 +13,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
 
 /** Loads RocksDB's library, and tunes it for large values that are written once. */
-final class RocksSetup {
+public final class RocksSetup {
     private static boolean loaded;
 
     private RocksSetup() {}
@@ -48,7 +48,7 @@ final class RocksSetup {
     }
 
     /** RocksDB deletes its 17 MB temporary copy only at a clean exit, so every crash would leave one behind. */
-    static synchronized void loadLibrary() {
+    public static synchronized void loadLibrary() {
         if (loaded) {
             return;
         }

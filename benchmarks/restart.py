@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""Times the results after every validator restarts at the close, with the current folder's ./gavel.
+
+    benchmarks/restart.py FOLDER [OPTIONS OF gavel workload]
+
+The first call plays a day, kills its validators 150 ms after the close, and keeps their stores in FOLDER. Each later call starts
+them on a copy, with four cores each, and prints the seconds from their launch. Use as many validators as have such cores.
+"""
+import collections
+import datetime
+import os
+import re
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+CORES = 4
+HEAP = os.environ.get("HEAP", "-Xmx4g")
+folder = Path(sys.argv[1]).resolve()
+data, kept, day_log = folder / "data", folder / "kept", folder / "day.log"
+
+
+def wait_for(process, condition):
+    while not condition():
+        if process.poll() is not None:
+            sys.exit(f"a process has ended early: see the logs in {folder}")
+        time.sleep(0.1)
+
+
+def close_time():
+    found = re.search(r"closes at (\S+Z)", day_log.read_text())
+    return found and datetime.datetime.fromisoformat(found[1]).timestamp()
+
+
+def play():
+    data.mkdir(parents=True)
+    subprocess.run(["./gavel", "workload", folder / "day", "--recipe-only", "--faults", "kill_all_after", *sys.argv[2:]], check=True)
+    faults = folder / "day" / "faults.csv"
+    faults.write_text("".join(row for row in faults.open().readlines() if ",start," not in row))
+    with day_log.open("w") as log:
+        day = subprocess.Popen(["./gavel", "rehearse", folder / "day", "--scratch", data, f"--jvm-flag={HEAP}"], stdout=log, stderr=log)
+    wait_for(day, lambda: close_time() and time.time() > close_time() + 2)
+    shutil.copytree(data, kept, ignore=shutil.ignore_patterns("*.sock", "*.socket"))
+    day.terminate()
+    day.wait()
+
+
+def cpu_by_thread(pid):
+    seconds = collections.Counter()
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        name = re.sub(r"[-#]?\d+$", "", (task / "comm").read_text().strip())
+        seconds[name] += int((task / "schedstat").read_text().split()[0]) / 1e9
+    return seconds
+
+
+def restart():
+    shutil.rmtree(data, ignore_errors=True)
+    shutil.copytree(kept, data)
+    os.sync()
+    cores = sorted(os.sched_getaffinity(0))
+    options = f"{HEAP} {os.environ.get('GAVEL_JAVA_OPTS', '')}"
+    launched = time.time()
+    validators = {}
+    try:
+        for i, config in enumerate(sorted(data.glob("*/plan/cluster/validator-*/shard-0/config.json"))):
+            own = ",".join(str(cores[(CORES * i + j) % len(cores)]) for j in range(CORES))
+            log = folder / f"validator-{i + 1}.log"
+            validators[log] = subprocess.Popen(
+                ["taskset", "-c", own, "target/gavel/bin/gavel", "validator", "run", config],
+                env=dict(os.environ, GAVEL_JAVA_OPTS=options), stdout=log.open("w"), stderr=subprocess.STDOUT)
+        for log, validator in validators.items():
+            wait_for(validator, lambda: "ms after the close" in log.read_text())
+        cpu = cpu_by_thread(validator.pid)
+    finally:
+        for validator in validators.values():
+            validator.kill()
+    steps = collections.defaultdict(list)
+    for text in (log.read_text() for log in validators):
+        steps["listening"].append(datetime.datetime.fromisoformat(re.search(r"(\S+Z) .* is validator", text)[1]).timestamp())
+        for step, ms in re.findall(r"(\w+) (\d+)", re.search(r"ms after the close:(.*)", text)[1]):
+            steps[step].append(close_time() + int(ms) / 1e3)
+    print(f"one validator's processor time until the settlement, {cpu.total():.1f} s:", ", ".join(f"{name} {s:.1f}" for name, s in cpu.most_common(8)))
+    print("the last validator's steps:", ", ".join(f"{step} {max(times) - launched:.2f}" for step, times in steps.items()))
+
+
+restart() if kept.exists() else play()
