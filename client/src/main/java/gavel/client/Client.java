@@ -115,6 +115,10 @@ public final class Client implements AutoCloseable {
         return new Exchange(this, key);
     }
 
+    public Orders orders() {
+        return new Orders(this);
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -44,23 +44,19 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gives the exchange's orders. Each is safe to give again. Thread-safe. */
+/** Gives the exchange's orders under one of its keys. Each is safe to give again. {@link Orders} takes those that need several keys. Thread-safe. */
 public final class Exchange {
-    private static final int HOLDER_PATIENCE_S = 4;
     private static final int HEIGHT_PATIENCE_S = 2;
-
-    private record Said(Outcome outcome, boolean proven) {}
 
     private final Client client;
     private final Cluster cluster;
+    private final Orders orders;
     private final SigningKey key;
 
     Exchange(Client client, SigningKey key) {
-        if (!key.verifyingKey().equals(client.cluster().roster().exchange())) {
-            throw new IllegalArgumentException("this is not the exchange's key in the cluster file");
-        }
         this.client = client;
         this.cluster = client.cluster();
+        this.orders = client.orders();
         this.key = key;
     }
 
@@ -145,10 +141,10 @@ public final class Exchange {
     public CompletableFuture<Outcome> readmit(String account) {
         Instruction readmit = new Instruction.Suspend(account, false);
         return Futures.then(
-                height(heights().patiently()),
+                orders.height(),
                 height -> Futures.then(
                         client.clock().dateNs(),
-                        nowNs -> send(Order.sign(cluster, key, nowNs, new Order.After(height, readmit)))));
+                        nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, readmit)))));
     }
 
     /** The date of the last one. It is empty if the ledger remembers none. */
@@ -178,6 +174,11 @@ public final class Exchange {
                 : CompletableFuture.completedFuture(outcome);
     }
 
+    /** Ends a key that the root has granted, ahead of that key's orders. The root signs this, or the key itself. */
+    public UrgentOrder revokeKey(String name) {
+        return urgently(new Instruction.RevokeKey(name));
+    }
+
     /** Gives the order to every validator, so that they hold it even while they lack a quorum. */
     private UrgentOrder urgently(Instruction instruction) {
         return urgently(instruction, client.clock().dateNs());
@@ -189,11 +190,11 @@ public final class Exchange {
                 height -> Futures.map(
                         dated, nowNs -> Order.sign(cluster, key, nowNs, new Order.After(height, instruction))));
         UrgentOrder sent = new UrgentOrder(
-                Futures.then(signed.copy(), this::send),
-                Futures.then(signed.copy(), this::holders)
+                Futures.then(signed.copy(), orders::send),
+                Futures.then(signed.copy(), orders::holders)
                         .completeOnTimeout(
                                 new UrgentOrder.Holders(0, 0),
-                                2 * HEIGHT_PATIENCE_S + HOLDER_PATIENCE_S,
+                                2 * HEIGHT_PATIENCE_S + Orders.HOLDER_PATIENCE_S,
                                 TimeUnit.SECONDS));
         var _ = CompletableFuture.allOf(sent.outcome(), sent.holders()).whenComplete((_, _) -> {
             signed.cancel(false);
@@ -206,7 +207,7 @@ public final class Exchange {
         CompletableFuture<Long> proved = provedHeight();
 
         CompletableFuture<Long> either =
-                height(heights()).orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
+                orders.heightOrFailure().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
         var _ = either.whenComplete((_, _) -> proved.cancel(false));
         return either;
     }
@@ -222,7 +223,7 @@ public final class Exchange {
                 .map(commit -> Reader.verified(commit, commit.verify(cluster)).height())
                 .orElse(0L);
         return Futures.then(
-                askEach(client.withPass(call, key), read, HEIGHT_PATIENCE_S),
+                orders.askEach(client.withPass(call, key), read, HEIGHT_PATIENCE_S),
                 heights -> heights.isEmpty()
                         ? firstToAnswer(call, read)
                         : CompletableFuture.completedFuture(Collections.max(heights)));
@@ -242,34 +243,14 @@ public final class Exchange {
                 () -> firstToAnswer(call, read));
     }
 
-    private CompletableFuture<UrgentOrder.Holders> holders(Order order) {
-        Call call = Call.post(Urls.CANCELLATIONS, Wire.encode(order));
-        return Futures.map(
-                askEach(call, reply -> reply.as(Replies.Holding.class).holds(), HOLDER_PATIENCE_S),
-                said -> new UrgentOrder.Holders(said.size(), Collections.frequency(said, true)));
-    }
-
     /** Whether each validator that answers would vote for a handover to this cluster. */
     public CompletableFuture<List<Boolean>> acceptances(Digest next) {
         return Futures.then(
                 client.clock().dateNs(),
-                _ -> askEach(
+                _ -> orders.askEach(
                         client.withPass(Call.get(Urls.acceptance(next)), key),
                         reply -> reply.as(Replies.Acceptance.class).accepted(),
-                        HOLDER_PATIENCE_S));
-    }
-
-    /** What the first shard's processes say in time. */
-    private <T> CompletableFuture<List<T>> askEach(Call call, Function<Reply, T> read, int seconds) {
-        var answers = IntStream.rangeClosed(1, cluster.size())
-                .mapToObj(validator -> client.call(validator, 0, call)
-                        .thenApplyAsync(reply -> Optional.of(read.apply(reply)))
-                        .orTimeout(seconds, TimeUnit.SECONDS)
-                        .exceptionally(_ -> Optional.empty()))
-                .toList();
-        return Futures.map(
-                Futures.all(answers),
-                all -> all.stream().flatMap(Optional::stream).toList());
+                        Orders.HOLDER_PATIENCE_S));
     }
 
     /**
@@ -284,7 +265,7 @@ public final class Exchange {
                 doubts.add(client.reader()
                         .auctionAt(validator, shard, auction.toString())
                         .thenApply(info -> doubt.filter(_ -> info.stage() != Stage.CANCELLED))
-                        .orTimeout(HOLDER_PATIENCE_S, TimeUnit.SECONDS)
+                        .orTimeout(Orders.HOLDER_PATIENCE_S, TimeUnit.SECONDS)
                         .exceptionally(_ -> doubt));
             }
         }
@@ -324,7 +305,14 @@ public final class Exchange {
      * that validators already hold is logged first.
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
-        return Futures.then(height(heights().patiently()), height -> send(sign(new Order.After(height, instruction))));
+        return Futures.then(orders.height(), height -> Futures.then(dateNs(), nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, instruction)))));
+    }
+
+    /** A granted key's order gets no vote while it is dated ahead of the validators' clocks. */
+    private CompletableFuture<Long> dateNs() {
+        return key.verifyingKey().equals(cluster.roster().exchange())
+                ? CompletableFuture.completedFuture(Times.nowNs())
+                : client.clock().dateNs();
     }
 
     /**
@@ -348,30 +336,12 @@ public final class Exchange {
                         .orElseGet(() -> loggedNames(names, height + 1)));
     }
 
-    private Inquiry<Long> heights() {
-        return new Inquiry<>(
-                client,
-                0,
-                Call.get(Urls.HEIGHT),
-                reply -> reply.as(Replies.Height.class).height());
-    }
-
-    /** Too high a figure would let an order outlive its repeat, and too low a one would have it refused. */
-    private CompletableFuture<Long> height(Inquiry<Long> asked) {
-        Function<List<Long>, Figures<Long>> figures = heights -> Figures.of(heights.stream(), cluster.overlap());
-
-        return Futures.map(
-                asked.until(heights -> figures.apply(heights).isBetweenHonestViews())
-                        .agreed(_ -> true),
-                heights -> figures.apply(heights).reached());
-    }
-
     private CompletableFuture<Outcome> list(Instruction.ListAuction terms) {
         Outcome other =
                 new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
         // Like any order it waits for a quorum, which a read would not.
         CompletableFuture<Listing> checked = Futures.then(
-                height(heights().patiently()), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
+                orders.height(), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
         return Futures.then(
                 Futures.then(checked, _ -> orderKnowingNames(terms)),
                 outcome -> outcome instanceof Outcome.Repeated
@@ -404,43 +374,4 @@ public final class Exchange {
                         .agreed());
     }
 
-    private Order sign(Order.Content content) {
-        return Order.sign(cluster, key, Times.nowNs(), content);
-    }
-
-    private CompletableFuture<Outcome> send(Order order) {
-        Call call = Call.post(Urls.ORDERS, Wire.encode(order));
-        return Futures.map(
-                new Inquiry<>(client, 0, call, reply -> read(order, reply))
-                        .patiently()
-                        .provenOrAgreed(Said::proven),
-                Exchange::certain);
-    }
-
-    /** Validators say the same of an order that came too late and of one that they have forgotten. */
-    private static Outcome certain(Said said) {
-        if (!said.proven() && said.outcome().isRefused(Refusal.TOO_OLD)) {
-            throw new ClusterException(
-                    false,
-                    "the order is dated before all that the ledger remembers, so whether it took effect is not known: check this machine's clock");
-        }
-        if (!said.proven()
-                && said.outcome() instanceof Outcome.Refused refused
-                && List.of(Refusal.NO_ROOM, Refusal.TOO_MANY_AUCTIONS).contains(refused.refusal())) {
-            // The log has not decided it, and a validator that judged otherwise may have passed it on.
-            throw new ClusterException(false, refused.refusal().explanation());
-        }
-        return said.outcome();
-    }
-
-    private Said read(Order order, Reply reply) {
-        OrderReply said = reply.as(OrderReply.class);
-        if (said.outcome() instanceof Outcome.Refused refused && refused.refusal() == Refusal.BUSY) {
-            throw new MalformedException(refused.explanation());
-        }
-        return said.proof()
-                .flatMap(commit -> commit.outcome(cluster, order))
-                .map(outcome -> new Said(outcome, true))
-                .orElseGet(() -> new Said(said.outcome(), false));
-    }
 }

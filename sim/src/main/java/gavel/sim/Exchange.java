@@ -32,18 +32,25 @@ final class Exchange {
     private final Witness witness;
     private final Agenda agenda;
     private final Dice dice;
+    private final Optional<KeyRing> ring;
     private int given;
     private int undecided;
 
+    /** The roster's key signs everything. */
     Exchange(Keys keys, Fleet fleet, Witness witness, Agenda agenda, Dice dice) {
+        this(keys, Optional.empty(), fleet, witness, agenda, dice);
+    }
+
+    Exchange(Keys keys, Optional<KeyRing> ring, Fleet fleet, Witness witness, Agenda agenda, Dice dice) {
         this.keys = keys;
+        this.ring = ring;
         this.doors = fleet.inShard(0);
         this.witness = witness;
         this.agenda = agenda;
         this.dice = dice;
     }
 
-    /** Whether every order, given or still to be given, is in the log. */
+    /** Whether every order, given or still to be given, is in the log, or has lost its keys' rights. */
     boolean isDone() {
         return undecided == 0;
     }
@@ -144,12 +151,25 @@ final class Exchange {
         Order order = sign(
                 sale.closesAtNs() - MS,
                 dice.chance(0.7) ? bar(trader) : new Instruction.WithdrawLots(sale.id(), List.of(0)));
-        agenda.at(
-                atNs,
-                () -> doors.stream()
-                        .filter(door -> !witness.isHonest(door))
-                        .forEach(liar -> liar.call(validator -> validator.log().submit(order))));
+        agenda.at(atNs, () -> underPresentKeys(order).ifPresent(this::giveToLiars));
         order(atNs + dice.spanNs(1, 3000), order);
+    }
+
+    /** Tries an order once, under a key that may have no right to it. Nobody waits for its outcome. */
+    void steal(Instruction instruction) {
+        Order order = ring.orElseThrow().steal(sign(agenda.nowNs(), witness.logHeight(), instruction));
+        giveToLiars(order);
+        dice.pick(doors).call(validator -> validator.log().order(order, _ -> {}));
+    }
+
+    private void giveToLiars(Order order) {
+        doors.stream()
+                .filter(door -> !witness.isHonest(door))
+                .forEach(liar -> liar.call(validator -> validator.log().submit(order)));
+    }
+
+    private Optional<Order> underPresentKeys(Order order) {
+        return ring.isPresent() ? ring.get().sign(order) : Optional.of(order);
     }
 
     private void pressAfterACut(Order order, AuctionWatch auction) {
@@ -198,12 +218,13 @@ final class Exchange {
     }
 
     private void press(Order order) {
-        if (witness.outcome(order).isPresent()) {
+        Order signed = underPresentKeys(order).orElse(null);
+        if (signed == null || witness.outcome(signed).isPresent()) {
             undecided--;
             return;
         }
         Machine door = dice.pick(doors);
-        door.call(validator -> validator.log().order(order, reply -> check(door, order, reply)));
+        door.call(validator -> validator.log().order(signed, reply -> check(door, signed, reply)));
         agenda.after(AGAIN_NS, () -> press(order));
     }
 
@@ -213,6 +234,15 @@ final class Exchange {
             return;
         }
         Optional<Outcome> said = Optional.of(reply.outcome());
+        if (reply.outcome() instanceof Outcome.Refused && reply.proof().isEmpty() && ring.isPresent()) {
+            agenda.after(
+                    0,
+                    () -> Invariant.ANSWERS_VERIFY.require(
+                            witness.outcome(order).equals(said)
+                                    || !witness.exchangeKeys().allows(order.keys(keys.cluster()), order.instruction(), order.height()),
+                            () -> door + " answered " + reply.outcome() + " to an order whose keys may give it"));
+            return;
+        }
         // The witness learns of a commit at the end of the event that makes it.
         agenda.after(
                 0,

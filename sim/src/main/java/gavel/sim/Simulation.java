@@ -74,6 +74,7 @@ public final class Simulation {
     private final Market market;
     private final Exchange exchange;
     private final RollReaders rollReaders;
+    private final Optional<KeyChanges> keyChanges;
     private long recoveryNs;
 
     private Simulation(long seed, UnaryOperator<Size> resize, Detail detail, Consumer<String> trace) {
@@ -93,9 +94,11 @@ public final class Simulation {
         fleet = new Fleet(keys, size, plot, scale, witness, agenda, network, dice.fork());
         nemesis = new Nemesis(size, plot, fleet, network, agenda, dice.fork());
         market = new Market(keys.cluster(), new Capacity(seed), dice.fork());
-        exchange = new Exchange(keys, fleet, witness, agenda, dice.fork());
         rollReaders = new RollReaders(keys.cluster(), fleet, witness, agenda, root.fork());
         fleet.followHeights(rollReaders::onBlock);
+        Optional<KeyRing> ring = Optional.of(new KeyRing(keys, witness, new Dice(-seed))).filter(_ -> hasSeveralKeys());
+        exchange = new Exchange(keys, ring, fleet, witness, agenda, dice.fork());
+        keyChanges = ring.map(it -> new KeyChanges(exchange, it, market, agenda, new Dice(-seed - 1)));
     }
 
     public static Report run(long seed) {
@@ -133,6 +136,7 @@ public final class Simulation {
                 + "; " + new Capacity(seed) + (bustleDice.isPresent() ? "; bustle" : "")
                 + (hasSmallAllowances() ? "; small allowances" : "")
                 + (hasGridFaults() ? "; grid faults" : "")
+                + (hasSeveralKeys() ? "; several keys" : "")
                 + (hasUpgrade() ? "; upgrade" : "");
     }
 
@@ -144,6 +148,10 @@ public final class Simulation {
     /** Half of the days with megawatts. */
     private boolean hasGridFaults() {
         return seed % 6 == 2;
+    }
+
+    private boolean hasSeveralKeys() {
+        return seed % 5 == 3;
     }
 
     private boolean hasUpgrade() {
@@ -241,6 +249,7 @@ public final class Simulation {
             if (hasGridFaults()) {
                 new GridFaults(exchange, agenda, new Dice(seed + sale.closesAtNs())).follow(auction);
             }
+            keyChanges.ifPresent(it -> it.follow(auction));
             planReads(auction);
             rollReaders.plan(market.traders(), sale.closesAtNs(), ROLLS);
             planBars(auction);

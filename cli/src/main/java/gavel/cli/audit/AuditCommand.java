@@ -1,5 +1,8 @@
 package gavel.cli.audit;
 
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
+import gavel.client.audit.SignedOrder;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
@@ -88,7 +91,23 @@ public final class AuditCommand extends Action {
     private static void show(Audit audit, PrintWriter out) {
         out.printf("Auction   %s (%s)%n", audit.name(), audit.auction());
         audit.totals().ifPresent(totals -> show(totals, out));
+        showOrders(
+                Stream.concat(audit.orders().stream(), audit.totals().stream().flatMap(totals -> totals.capacity().curtailments().stream())).toList(),
+                out);
         show(audit.verdict(), audit.findings(), audit.gaps(), audit.link(), out);
+    }
+
+    /** One line for each set of signers. JSON has every order. */
+    static void showOrders(List<SignedOrder> orders, PrintWriter out) {
+        orders.stream()
+                .collect(Collectors.groupingBy(
+                        order -> order.signers().stream().map(Object::toString).sorted().collect(Collectors.joining(" and ")),
+                        LinkedHashMap::new,
+                        Collectors.groupingBy(order -> (order.refused() ? "refused " : "") + order.kind(), LinkedHashMap::new, Collectors.counting())))
+                .forEach((signers, kinds) -> out.printf(
+                        "Signed    by %s: %s%n",
+                        signers,
+                        kinds.entrySet().stream().map(kind -> kind.getValue() + " " + kind.getKey()).collect(Collectors.joining(", "))));
     }
 
     static void show(
@@ -132,11 +151,11 @@ public final class AuditCommand extends Action {
         if (capacity.amendedLots() > 0) {
             out.printf("Amended   %s%n", Words.count(capacity.amendedLots(), "lot"));
         }
-        if (capacity.curtailments() > 0) {
+        if (!capacity.curtailments().isEmpty()) {
             out.printf(
                     "Curtailed %s by %s, with %s refunded%n",
                     Words.count(capacity.curtailedLots(), "lot"),
-                    Words.count(capacity.curtailments(), "order"),
+                    Words.count(capacity.curtailments().size(), "order"),
                     capacity.refunded());
         }
         out.printf(

@@ -1,5 +1,6 @@
 package gavel.cli.audit;
 
+import gavel.protocol.file.KeyFile;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = {
             "Copy a settled auction from the cluster into a folder, verifying each piece.",
-            "The export holds every account's balance, so it needs the exchange's key or a pass from it."
+            "The export holds every account's balance, so it needs one of the exchange's keys or a pass from one."
         },
         footer = "  gavel audit export monday --pass auditor.pass --out monday-export")
 final class ExportCommand extends ClusterAction {
@@ -40,7 +41,7 @@ final class ExportCommand extends ClusterAction {
     private Permission permission;
 
     static final class Permission {
-        @Option(names = "--key", paramLabel = "FILE", description = "The exchange's key file.")
+        @Option(names = "--key", paramLabel = "FILE", description = "A key of the exchange, such as one with the role read.")
         private @Nullable Path key;
 
         @Option(
@@ -49,9 +50,9 @@ final class ExportCommand extends ClusterAction {
                 description = "What 'gavel audit pass' wrote, in the last 5 minutes.")
         private @Nullable Path pass;
 
-        Credential credential(Cluster cluster) {
+        Credential credential() {
             return key != null
-                    ? new Credential.Key(PassCommand.exchangeKey(cluster, key))
+                    ? new Credential.Key(KeyFile.read(key))
                     : new Credential.Given(PassCommand.FORMAT.read(Objects.requireNonNull(pass)));
         }
     }
@@ -64,7 +65,7 @@ final class ExportCommand extends ClusterAction {
     @Override
     protected Exit run(Client client) throws IOException {
         requireEmpty(out);
-        Credential credential = permission.credential(client.cluster());
+        Credential credential = permission.credential();
         AuctionInfo info = client.reader().auction(auction).join();
         if (!info.hasEnded()) {
             throw new Failure(Exit.UNAVAILABLE, info.name() + " is not settled yet");

@@ -46,13 +46,14 @@ final class HandoverCommand extends ClusterAction {
         HandoverAudit audit;
         try (Bars bars = new Bars(this::progress)) {
             audit = HandoverAudit.of(
-                    client, permission.credential(client.cluster()), earlier, trust.checkpoints(), bars);
+                    client, permission.credential(), earlier, trust.checkpoints(), bars);
         }
         audit.link()
                 .ifPresent(link ->
                         AuditChain.read(audit.successor(), nextChain).with(link).write(nextChain));
         print(audit, out -> {
             out.printf("Handover  to cluster %s%n", audit.successor());
+            AuditCommand.showOrders(audit.orders(), out);
             AuditCommand.show(audit.verdict(), audit.findings(), audit.gaps(), audit.link(), out);
         });
         return AuditCommand.exit(audit.verdict());

@@ -1,5 +1,8 @@
 package gavel.cli.audit;
 
+import java.util.Optional;
+import gavel.client.Futures;
+import gavel.client.Network;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
@@ -37,10 +40,15 @@ final class PassCommand extends Action {
     @Mixin
     private ClusterOption cluster;
 
-    static SigningKey exchangeKey(Cluster cluster, Path keyFile) {
+    /** The roster's key needs no network. */
+    private static SigningKey exchangeKey(Cluster cluster, Path keyFile) {
         SigningKey exchange = KeyFile.read(keyFile);
         if (!exchange.verifyingKey().equals(cluster.roster().exchange())) {
-            throw new Failure(Exit.BAD_INPUT, keyFile + " is not the key of this cluster's exchange");
+            try (Network network = new Network(cluster)) {
+                if (!Futures.await(network.client().orders().keys(Optional.empty())).mayRead(exchange.verifyingKey())) {
+                    throw new Failure(Exit.BAD_INPUT, keyFile + " is not a working key of this cluster's exchange");
+                }
+            }
         }
         return exchange;
     }

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -122,9 +123,15 @@ final class AccountOrders {
     static final class PayOut extends Moving {
         record Ordered(boolean changed, String message, List<PayoutReport.Line> rows) {}
 
+        @Mixin
+        private DraftOption draft;
+
         @Override
         protected Exit run(Client client) {
             List<Instruction.Transfer> transfers = transfers();
+            if (draft.isGiven()) {
+                return draft(draft, client.orders().draft(new Instruction.PayOut(reference, transfers)));
+            }
             String what = describe(transfers);
             Exchange exchange = client.exchange(key());
             boolean changed = logged(() -> exchange.order(new Instruction.PayOut(reference, transfers)));

@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -246,11 +247,20 @@ final class BarOrders {
                         + " where the new key then works at once.")
         private boolean revoke;
 
+        @Mixin
+        private DraftOption draft;
+
         @Override
         Exit give(Client client) {
             VerifyingKey replacement = Imports.key(newKey);
             if (planned && revoke) {
                 throw new IllegalArgumentException("give --planned or --revoke, and not both");
+            }
+            if (draft.isGiven()) {
+                if (!planned && !revoke) {
+                    throw new IllegalArgumentException("an auction may be open when the draft is sent, so give --planned or --revoke");
+                }
+                return draft(draft, client.orders().draft(revoke ? new Instruction.Revoke(account, replacement) : new Instruction.ChangeKey(account, replacement)));
             }
             if (revoke) {
                 return bar(

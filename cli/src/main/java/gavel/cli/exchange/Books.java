@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.crypto.sign.VerifyingKey;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -50,11 +51,17 @@ final class Books {
                     .sorted(Comparator.comparing(Balance::account))
                     .toList();
             requireCurrent(Futures.await(successor));
-            Report<Balance> report = new Report<Balance>()
-                    .column("account", Balance::account)
-                    .column("free", Balance::free)
-                    .column("held", Balance::held)
-                    .column("charged", Balance::charged)
+            VerifyingKey own = key().verifyingKey();
+            boolean seesDeposits = own.equals(client.cluster().roster().exchange())
+                    || Futures.await(client.orders().keys(Optional.of(doubt()))).seesDeposits(own);
+            Report<Balance> report = new Report<Balance>().column("account", Balance::account);
+            if (seesDeposits) {
+                report.column("free", Balance::free).column("held", Balance::held);
+            } else {
+                report.column("funds", Balance::funds);
+                note("This key does not see what open bids hold, so the funds include that.");
+            }
+            report.column("charged", Balance::charged)
                     .column("waiting_payouts", Balance::pendingPayouts)
                     .column("paid_out", Balance::paidOut)
                     .column("deposit", Balance::deposit)
@@ -68,11 +75,11 @@ final class Books {
                     balances,
                     report,
                     balances,
-                    "%s, with %s free and %s held."
+                    "%s, with %s%s."
                             .formatted(
                                     Words.count(balances.size(), "account"),
                                     Words.sum(balances.stream().map(Balance::free)),
-                                    Words.sum(balances.stream().map(Balance::held))));
+                                    seesDeposits ? " free and " + Words.sum(balances.stream().map(Balance::held)) + " held" : ""));
             List<String> overdrawn = balances.stream()
                     .filter(Balance::overdrawn)
                     .map(Balance::account)

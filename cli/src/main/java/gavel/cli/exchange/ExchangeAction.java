@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import gavel.protocol.ledger.Draft;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 import me.tongfei.progressbar.ProgressBar;
 import picocli.CommandLine.Option;
 
-/** A command that needs the exchange's key. */
+/** A command that needs one of the exchange's keys. */
 abstract class ExchangeAction extends ClusterAction {
     /** The result of an order. Unless {@code changed}, an earlier order had already done it. */
     record Done(boolean changed, String message) {}
@@ -26,7 +27,7 @@ abstract class ExchangeAction extends ClusterAction {
             names = "--key",
             paramLabel = "FILE",
             defaultValue = "${env:GAVEL_EXCHANGE_KEY:-exchange.key}",
-            description = "The exchange's key file. Default: GAVEL_EXCHANGE_KEY, or else exchange.key.")
+            description = "One of the exchange's key files. Default: GAVEL_EXCHANGE_KEY, or else exchange.key.")
     private Path keyFile;
 
     final SigningKey key() {
@@ -42,6 +43,19 @@ abstract class ExchangeAction extends ClusterAction {
         return report(logged(() -> client.exchange(key()).order(instruction)), done, repeated);
     }
 
+    /** The same, unless it is only to be drafted. */
+    final Exit order(Client client, DraftOption draft, Instruction instruction, String done, String repeated) {
+        return draft.isGiven() ? draft(draft, client.orders().draft(instruction)) : order(client, instruction, done, repeated);
+    }
+
+    final Exit draft(DraftOption option, CompletableFuture<Draft> drafted) {
+        Path file = option.write(Futures.await(drafted));
+        return report(
+                false,
+                "",
+                "Nothing is ordered yet. Have %s signed with 'gavel exchange sign', and then give it to 'gavel exchange send'.".formatted(file));
+    }
+
     final Exit report(boolean changed, String done, String repeated) {
         Done result = new Done(changed, changed ? done : repeated);
         print(result, out -> out.println(result.message()));
@@ -54,6 +68,10 @@ abstract class ExchangeAction extends ClusterAction {
 
     /** Waits for an order's outcome, and says whether it changed anything. A refusal ends the command. */
     final boolean logged(Supplier<CompletableFuture<Outcome>> order) {
+        return changed(outcome(order));
+    }
+
+    final Outcome outcome(Supplier<CompletableFuture<Outcome>> order) {
         Outcome outcome;
         try (ProgressBar bar = progress("Signing and logging", 2)) {
             CompletableFuture<Outcome> sent = order.get();
@@ -66,7 +84,7 @@ abstract class ExchangeAction extends ClusterAction {
             }
             throw e;
         }
-        return changed(outcome);
+        return outcome;
     }
 
     /**

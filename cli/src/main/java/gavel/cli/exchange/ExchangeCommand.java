@@ -16,7 +16,6 @@ import picocli.CommandLine.Parameters;
         footerHeading = "%nExample:%n",
         footer = "  gavel exchange list lots.xlsx --name 2027-03-01 --close '2027-03-01 11:00 Europe/Berlin'",
         subcommands = {
-            ExchangeCommand.CreateKey.class,
             AccountOrders.Enrol.class,
             AllowCommand.class,
             AccountOrders.Credit.class,
@@ -35,13 +34,22 @@ import picocli.CommandLine.Parameters;
             Ready.class,
             Books.Settlement.class,
             RowsCommand.class,
+            ExchangeCommand.CreateKey.class,
+            KeyOrders.Keys.class,
+            KeyOrders.Grant.class,
+            KeyOrders.Revoke.class,
+            KeyOrders.SetRoot.class,
+            KeyOrders.TwoSignatures.class,
+            DraftCommands.Show.class,
+            DraftCommands.Sign.class,
+            DraftCommands.Send.class,
             HandOverCommand.class,
             RecallCommand.class,
         })
 public final class ExchangeCommand {
     @Command(
             name = "create-key",
-            description = "Make the exchange's key on this machine, and print the public key for the roster.",
+            description = "Make a key on this machine, and print its public key for the roster, 'grant-key' or 'set-root'.",
             footer = "  gavel exchange create-key exchange.key")
     static final class CreateKey extends Action {
         record Made(VerifyingKey key, Path file) {}

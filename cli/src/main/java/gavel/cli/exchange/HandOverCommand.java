@@ -1,5 +1,6 @@
 package gavel.cli.exchange;
 
+import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
@@ -30,8 +31,11 @@ final class HandOverCommand extends ExchangeAction {
     @Option(names = "--to", required = true, paramLabel = "FILE", description = "The next cluster's file.")
     private Path nextFile;
 
-    @Option(names = "--next-key", paramLabel = "FILE", description = "The exchange's key there, if it is another.")
+    @Option(names = "--next-key", paramLabel = "FILE", description = "The key in its roster, if that is another.")
     private Path nextKeyFile;
+
+    @Mixin
+    private DraftOption draft;
 
     @Override
     protected boolean followsHandovers() {
@@ -42,10 +46,11 @@ final class HandOverCommand extends ExchangeAction {
     protected Exit run(Client old) throws Exception {
         Cluster next = ClusterFile.read(nextFile);
         try (Network network = new Network(next)) {
-            Outcome outcome = new Handover(
-                            old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile))
-                    .run()
-                    .get(PATIENCE_S, TimeUnit.SECONDS);
+            Handover handover = new Handover(old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile));
+            if (draft.isGiven()) {
+                return draft(draft, handover.draft());
+            }
+            Outcome outcome = handover.run().get(PATIENCE_S, TimeUnit.SECONDS);
             if (outcome instanceof Outcome.Refused refused) {
                 throw new Failure(Exit.FAILED, refused.explanation());
             }

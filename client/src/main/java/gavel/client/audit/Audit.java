@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param passed whether the verdict is one of the two passes
  * @param gaps what it had to take on a quorum's word, because no earlier audit covers it
  * @param link what to add to the chain, if it passed
+ * @param orders those in the export's stretch of the log
  * @param totals empty if a finding left the auction impossible to work out
  */
 public record Audit(
@@ -39,6 +40,7 @@ public record Audit(
         Verdict verdict,
         boolean passed,
         Optional<Totals> totals,
+        List<SignedOrder> orders,
         List<Finding> findings,
         List<String> gaps,
         Optional<AuditChain.Link> link) {
@@ -80,7 +82,7 @@ public record Audit(
             Basis basis) {}
 
     /** The lots that were cleared with amended MW, and the curtailments that the export has. */
-    public record CapacityChanges(int amendedLots, int curtailments, int curtailedLots, String refunded) {}
+    public record CapacityChanges(int amendedLots, List<SignedOrder> curtailments, int curtailedLots, String refunded) {}
 
     /** With no earlier audit, so only a cluster's first auction can pass. */
     public static Audit of(Cluster cluster, Export export, Progress progress) {
@@ -106,8 +108,9 @@ public record Audit(
         boolean sound = found.isEmpty() && totals.isPresent();
         Optional<AuditChain.Link> link =
                 ancestry.filter(_ -> sound && gaps.isEmpty()).map(proved -> proved.link(name));
+        List<SignedOrder> orders = settled.map(day -> day.stretch().orders(cluster)).orElse(List.of());
         Verdict verdict = Verdict.of(sound, link);
-        return new Audit(manifest.auction(), name, verdict, link.isPresent(), totals, found, gaps, link);
+        return new Audit(manifest.auction(), name, verdict, link.isPresent(), totals, orders, found, gaps, link);
     }
 
     private static Optional<Totals> audit(Settled day, Export export, Findings findings, Progress progress) {

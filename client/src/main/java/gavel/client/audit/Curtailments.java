@@ -24,6 +24,7 @@ final class Curtailments {
     private static final BigDecimal NOTHING = BigDecimal.valueOf(0, 2);
 
     private final Settled day;
+    private final List<Block> blocks = new ArrayList<>();
     private final List<Instruction.Curtail> orders = new ArrayList<>();
 
     /** By the name of each curtailed lot, and then by account. */
@@ -34,7 +35,7 @@ final class Curtailments {
         if (export.has(Export.CURTAILMENTS)) {
             findings.attempt(() -> export.read(Export.CURTAILMENTS))
                     .orElse(List.of())
-                    .forEach(block -> findings.attempt(() -> orders.add(order(block))));
+                    .forEach(block -> findings.attempt(() -> orders.add(order(block))).ifPresent(_ -> blocks.add(block)));
         }
         orders.forEach(order ->
                 order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
@@ -77,7 +78,7 @@ final class Curtailments {
                                     euros.signum() > 0 ? "little" : "much"))));
         }
         return new Audit.CapacityChanges(
-                day.auction().capacity().amended().size(), orders.size(), cutToMw.size(), refunded.toPlainString());
+                day.auction().capacity().amended().size(), SignedOrder.in(blocks, day.cluster(), day.stretch().ledger().exchangeKeys()), cutToMw.size(), refunded.toPlainString());
     }
 
     /** What an account pays for its award once the lot is cut to these MW. */

@@ -25,6 +25,7 @@ public record HandoverAudit(
         Digest successor,
         Audit.Verdict verdict,
         boolean passed,
+        List<SignedOrder> orders,
         List<Finding> findings,
         List<String> gaps,
         Optional<AuditChain.Link> link) {
@@ -42,15 +43,15 @@ public record HandoverAudit(
                 .checkpoint();
         LogReader log = new LogReader(old.auditReader(), credential);
         Findings findings = new Findings();
-        Optional<Ancestry> ancestry = findings.attempt(() -> {
+        Optional<Stretch> stretch = findings.attempt(() -> {
                     long base = LogReader.snapshot(log.pages(last)).ended().stream()
                             .filter(ended -> ended.cancelled().isEmpty())
                             .max(Comparator.comparingLong(Ended::endedAt))
                             .map(Ended::base)
                             .orElse(0L);
                     return replay(old.cluster(), log.extend(log.startAt(base), last.height(), progress), last);
-                })
-                .map(stretch -> new Ancestry(stretch, chain, trusted, findings));
+                });
+        Optional<Ancestry> ancestry = stretch.map(it -> new Ancestry(it, chain, trusted, findings));
         List<Finding> found = findings.sorted();
         List<String> gaps = ancestry.map(Ancestry::gaps).orElse(List.of());
         Optional<AuditChain.Link> link = ancestry.filter(_ -> found.isEmpty() && gaps.isEmpty())
@@ -59,6 +60,7 @@ public record HandoverAudit(
                 last.successor().orElseThrow(),
                 Audit.Verdict.of(found.isEmpty(), link),
                 link.isPresent(),
+                stretch.map(it -> it.orders(old.cluster())).orElse(List.of()),
                 found,
                 gaps,
                 link);

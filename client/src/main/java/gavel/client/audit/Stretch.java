@@ -58,6 +58,10 @@ record Stretch(
                 history, ledger, settlements, checkpoints, inherited.stream().findFirst());
     }
 
+    List<SignedOrder> orders(Cluster cluster) {
+        return SignedOrder.in(history.blocks(), cluster, ledger.exchangeKeys());
+    }
+
     /** The checkpoint that its last block calls for, if any. */
     Optional<Checkpoint> end() {
         return Optional.ofNullable(checkpoints.get(ledger.height()));

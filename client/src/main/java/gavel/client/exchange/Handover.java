@@ -1,5 +1,6 @@
 package gavel.client.exchange;
 
+import gavel.protocol.ledger.Draft;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
@@ -33,8 +34,12 @@ public final class Handover {
     private final Client heir;
     private final Exchange heirsExchange;
 
-    /** Each key is the exchange's in that cluster. */
+    /** @param oldKey the root, or any of the exchange's keys once the root has signed a {@link #draft}
+ * @param heirsKey the one in the next cluster's roster */
     public Handover(Client old, SigningKey oldKey, Client heir, SigningKey heirsKey) {
+        if (!heirsKey.verifyingKey().equals(heir.cluster().roster().exchange())) {
+            throw new IllegalArgumentException("this is not the exchange's key in the next cluster's file: give that one as --next-key");
+        }
         this.old = old;
         this.oldKey = oldKey;
         this.heir = heir;
@@ -50,6 +55,19 @@ public final class Handover {
         if (heir.cluster().roster().epoch() != old.cluster().roster().epoch() + 1) {
             return CompletableFuture.completedFuture(new Outcome.Refused(Refusal.BAD_SUCCESSOR, ""));
         }
+        return Futures.then(
+                Futures.then(heirIsRunning(), _ -> finalState(old)),
+                last -> last.map(this::bequeath).orElseGet(() -> end(exchange)));
+    }
+
+    /** For a root of several keys: the order that ends the old log, after the same checks. Once that is logged, {@link #run} does the rest. */
+    public CompletableFuture<Draft> draft() {
+        return Futures.then(
+                Futures.then(heirIsRunning(), _ -> prepare(old.exchange(oldKey))),
+                _ -> old.orders().draft(Instruction.HandOver.to(heir.cluster())));
+    }
+
+    private CompletableFuture<List<Boolean>> heirIsRunning() {
         if (heir.cluster().roster().predecessor().isPresent()
                 && !heir.cluster().roster().succeeds(old.cluster())) {
             return CompletableFuture.failedFuture(new ClusterException(
@@ -59,20 +77,26 @@ public final class Handover {
                                     heir.cluster().roster().predecessor().get(),
                                     old.cluster().id())));
         }
-        return Futures.then(
-                Futures.then(heirIsRunning(), _ -> finalState(old)),
-                last -> last.map(this::bequeath).orElseGet(() -> end(exchange)));
+        // A handover cannot be undone, so one to a cluster that never starts would strand every balance.
+        return Futures.all(IntStream.range(0, heir.cluster().shards())
+                .mapToObj(this::requireRunning)
+                .toList());
     }
 
-    private CompletableFuture<Outcome> end(Exchange exchange) {
+    /** The outcome is that of the recall. */
+    private CompletableFuture<Outcome> prepare(Exchange exchange) {
         if (heir.cluster().roster().predecessor().isEmpty()) {
             throw new ClusterException(
                     true,
                     "the next cluster's roster names no predecessor, so another cluster could take its place, and nothing"
                             + " was done: make the roster again with 'gavel validator roster --after', and hold a new ceremony");
         }
+        return Futures.then(Futures.then(heirHasTheRules(), _ -> heirIsAccepted(exchange)), _ -> recall(exchange));
+    }
+
+    private CompletableFuture<Outcome> end(Exchange exchange) {
         CompletableFuture<Outcome> ordered = Futures.then(
-                Futures.then(Futures.then(heirHasTheRules(), _ -> heirIsAccepted(exchange)), _ -> recall(exchange)),
+                prepare(exchange),
                 recalled -> recalled instanceof Outcome.Refused
                         ? CompletableFuture.completedFuture(recalled)
                         : exchange.order(Instruction.HandOver.to(heir.cluster())));
@@ -92,14 +116,7 @@ public final class Handover {
                 : CompletableFuture.completedFuture(new Outcome.Repeated());
     }
 
-    /** A handover cannot be undone, so one to a cluster that never starts would strand every balance. */
-    private CompletableFuture<List<Boolean>> heirIsRunning() {
-        return Futures.all(IntStream.range(0, heir.cluster().shards())
-                .mapToObj(this::requireRunning)
-                .toList());
-    }
-
-    /** So would one to a cluster that cannot read the final state. */
+    /** A handover to a cluster that cannot read the final state would strand every balance too. */
     private CompletableFuture<Boolean> heirHasTheRules() {
         if (heir.cluster().roster().rules() == Edition.NEWEST) {
             return CompletableFuture.completedFuture(true);
@@ -189,7 +206,11 @@ public final class Handover {
             throw new ClusterException(
                     true, "this cluster has handed over to cluster " + successor + ", and no other can take over");
         }
-        return Futures.then(bequeath(last, 0), outcome -> Futures.map(spread(), _ -> outcome));
+        // With the last page, an inherited root takes the place of the heir's key.
+        CompletableFuture<Outcome> inherited = Futures.map(
+                bequeath(last, 0),
+                outcome -> outcome.isRefused(Refusal.NOT_PERMITTED) || outcome.isRefused(Refusal.TOO_FEW_OF_THE_ROOT) ? new Outcome.Repeated() : outcome);
+        return Futures.then(inherited, outcome -> Futures.map(spread(), _ -> outcome));
     }
 
     /** The old validators may retire once the handover ends, so each that answers first gets time to learn the final state. */

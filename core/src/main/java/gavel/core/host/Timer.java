@@ -293,6 +293,9 @@ public enum Timer {
      * Nothing tells whether a process of another shard is alive, so a dead one is asked for ever, but only this often.
      */
     ACROSS_SHARDS(ofSeconds(1)),
+    /** How far ahead an order may be dated, unless the root signs it. The ledger forgets orders by their dates, and then takes no earlier one. */
+    ORDER_AHEAD(ofSeconds(60)),
+
     /** How long after a close an order that voids bids there still gets votes. Its date is only the exchange's word. */
     ORDER_AFTER_CLOSE(ofSeconds(10)),
     /**

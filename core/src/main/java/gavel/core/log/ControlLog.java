@@ -65,7 +65,7 @@ public final class ControlLog {
         this.links = new Links(self, replica, proofs);
         this.catchUp = new CatchUp(self, replica, archive, links, this::apply);
         this.join = new SnapshotJoin(self, replica, this::joined);
-        this.urgent = new UrgentOrders(self.host(), replica.ledger());
+        this.urgent = new UrgentOrders(self, replica.ledger());
         this.pool = new Pool(self, replica.ledger(), urgent, this::leader, this::onPooled);
         this.adoption = new Adoption(self, replica.ledger(), pool::submit);
         this.postponements = new Postponements(self, replica.ledger(), entriesTaken);

@@ -67,6 +67,10 @@ final class OrderDesk {
             reply.accept(refusal(Refusal.RETIRED));
             return;
         }
+        if (ledger.objection(order).isPresent()) {
+            answer(order, reply);
+            return;
+        }
         // The API has charged the order to its connection.
         if (!checking.run(
                 self.peer(), () -> 0, () -> Pool.check(cluster, order), size -> checked(order, size, reply))) {
@@ -158,8 +162,18 @@ final class OrderDesk {
                         decided -> self.store()
                                 .afterSync(() -> reply.accept(
                                         new OrderReply(decided.outcome(), archive.commit(decided.height())))),
-                        () -> reply.accept(
-                                refusal(ledger.successor().isPresent() ? Refusal.HANDED_OVER : Refusal.TOO_OLD)));
+                        () -> reply.accept(refusal(whyUnwanted(order))));
+    }
+
+    /** A process that is behind the order's signer may lack the grant of its key. */
+    private Refusal whyUnwanted(Order order) {
+        if (ledger.successor().isPresent()) {
+            return Refusal.HANDED_OVER;
+        }
+        return ledger.objection(order)
+                .filter(_ -> !ledger.isTooOld(order))
+                .map(why -> ledger.height() < order.height() ? Refusal.BUSY : why)
+                .orElse(Refusal.TOO_OLD);
     }
 
     private static OrderReply refusal(Refusal refusal) {

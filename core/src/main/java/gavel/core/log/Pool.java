@@ -124,7 +124,7 @@ final class Pool {
     /** Takes a verified command that the ledger wants, unless it is an order and there is no room. */
     boolean add(Command command, int bytes, boolean ours) {
         Digest subject = command.subject();
-        if (!waiting.containsKey(subject) && command instanceof Order && !hasRoomForOrder(bytes)) {
+        if (!waiting.containsKey(subject) && command instanceof Order order && !hasRoomForOrder(bytes) && !isFirstRevocation(order)) {
             return false;
         }
         Waiting entry = waiting.computeIfAbsent(
@@ -351,6 +351,14 @@ final class Pool {
 
     private boolean lacks(Command command) {
         return ledger.wants(command) && !waiting.containsKey(command.subject());
+    }
+
+    /** A stolen key could fill the pool, so there is always room for one order that ends it. */
+    private boolean isFirstRevocation(Order order) {
+        return UrgentOrders.revokesKey(order)
+                && !mustWait(order)
+                && ledger.judge(order) instanceof Outcome.Applied
+                && due().noneMatch(entry -> entry.command instanceof Order other && other.instruction().equals(order.instruction()));
     }
 
     private boolean hasRoomForOrder(int bytes) {

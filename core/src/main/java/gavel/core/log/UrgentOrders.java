@@ -1,5 +1,7 @@
 package gavel.core.log;
 
+import gavel.core.host.Self;
+import gavel.protocol.Cluster;
 import gavel.core.host.Host;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
@@ -23,11 +25,14 @@ import java.util.Optional;
  * <p>For one that voids bids, that ends {@link Timer#ORDER_AFTER_CLOSE} after a close that it would reach. It is then
  * <i>overdue</i>, since nobody can tell it from one that was made up later. It gets no vote until that close has a cut or its
  * auctions are cancelled, and then does what it still can.
+ *
+ * <p>The revocation of one of the exchange's keys goes ahead of all that this key has signed, and none of that stands in anything's way meanwhile.
  */
 final class UrgentOrders {
     private static final int MAX_HELD = 256;
     private static final Table<Order> STORED = new Table<>("log-cancellation", Order.class);
 
+    private final Cluster cluster;
     private final Host host;
     private final Store store;
     private final Ledger ledger;
@@ -36,8 +41,9 @@ final class UrgentOrders {
     /** Those of them that would take effect now. */
     private final List<Order> held = new ArrayList<>();
 
-    UrgentOrders(Host host, Ledger ledger) {
-        this.host = host;
+    UrgentOrders(Self self, Ledger ledger) {
+        this.cluster = self.cluster();
+        this.host = self.host();
         this.store = host.store();
         this.ledger = ledger;
         STORED.scan(store, stored::add);
@@ -46,7 +52,7 @@ final class UrgentOrders {
 
     /** Holds a verified command if it is an urgent order that would take effect, and no repeat of one that is held. */
     void offer(Command command) {
-        if (command instanceof Order order && stored.size() < MAX_HELD && takesEffect(order) && !covers(order)) {
+        if (command instanceof Order order && (stored.size() < MAX_HELD || revokesKey(order)) && takesEffect(order) && !covers(order)) {
             held.add(order);
             stored.add(order);
             STORED.put(store, order, order.subject());
@@ -55,6 +61,9 @@ final class UrgentOrders {
 
     /** Whether this order is held, or an attempt at it that can do all that it can. */
     boolean covers(Order order) {
+        if (revokesKey(order)) {
+            return held.stream().anyMatch(other -> other.instruction().equals(order.instruction()));
+        }
         // One that was signed at a lower height may have been overtaken by a block that this process has yet to see.
         return held.stream()
                 .anyMatch(other -> other.instruction().equals(order.instruction())
@@ -68,7 +77,7 @@ final class UrgentOrders {
     Optional<Body> body() {
         return held.stream()
                 .filter(order -> !isOverdue(order))
-                .sorted(Comparator.comparingLong(Order::issuedNs))
+                .sorted(Comparator.comparing((Order order) -> !revokesKey(order)).thenComparingLong(Order::issuedNs))
                 .map(order -> new Body(List.of(order)))
                 .filter(body -> !precede(body))
                 .findFirst();
@@ -80,17 +89,20 @@ final class UrgentOrders {
 
     /** Whether a held order must come before this block. */
     boolean precede(Body body) {
-        return held.stream().anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
+        return held.stream().filter(order -> !isBeingRevoked(order)).anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
     }
 
-    /** Whether the order is overdue, or would overtake one that is. That one may still be needed for other auctions. */
+    /** Whether the order is postdated or overdue, or would overtake one that is overdue. That one may still be needed for other auctions. */
     boolean mustWait(Order order) {
-        return isOverdue(order)
+        return isPostdated(order) || isOverdue(order)
                 || held.stream().anyMatch(other -> isOverdue(other) && overtakes(new Body(List.of(order)), other));
     }
 
     /** Whether the order may do less after this block than before it. */
     boolean defeats(Body body, Order order) {
+        if (revokesKey(order)) {
+            return body.order().filter(other -> ends(order, other)).isPresent();
+        }
         return body.commands().stream().anyMatch(command -> endsItsTime(command, order))
                 || overtakes(body, order)
                 || cancelsItsAuction(body, order);
@@ -99,7 +111,7 @@ final class UrgentOrders {
     /** Whether an order that voids bids already comes too late for an auction that closes after its date. */
     boolean isPartlyLate(Order order) {
         return isOverdue(order)
-                || (!(order.instruction() instanceof Instruction.Cancel)
+                || (!(order.instruction() instanceof Instruction.Cancel || revokesKey(order))
                         && ledger.hasCutAnAuctionAfter(order.issuedNs()));
     }
 
@@ -118,6 +130,25 @@ final class UrgentOrders {
                 }
             }
         }
+    }
+
+    static boolean revokesKey(Order order) {
+        return order.instruction() instanceof Instruction.RevokeKey;
+    }
+
+    private boolean isBeingRevoked(Order order) {
+        return held.stream().anyMatch(revocation -> ends(revocation, order));
+    }
+
+    /** Revocations never wait for each other. */
+    private boolean ends(Order revocation, Order other) {
+        return revocation.instruction() instanceof Instruction.RevokeKey(String name)
+                && !revokesKey(other)
+                && ledger.exchangeKeys().named(name).filter(grant -> other.keys(cluster).contains(grant.key())).isPresent();
+    }
+
+    private boolean isPostdated(Order order) {
+        return order.issuedNs() > host.wallNs() + Timer.ORDER_AHEAD.ns() && !ledger.exchangeKeys().isRoot(order.keys(cluster));
     }
 
     private boolean isOverdue(Order order) {
@@ -160,11 +191,11 @@ final class UrgentOrders {
 
     /** While this process is behind the order's signer, a readmission that it lacks can make the order seem a repeat. */
     private boolean mayYetTakeEffect(Order order) {
-        return !order.isRetired() && ledger.wants(order) && ledger.height() < order.height();
+        return !order.isRetired() && !revokesKey(order) && ledger.wants(order) && ledger.height() < order.height();
     }
 
     private boolean takesEffect(Order order) {
-        if (!order.instruction().isUrgent() || order.isRetired() || !ledger.wants(order)) {
+        if (!order.instruction().isUrgent() || order.isRetired() || !ledger.wants(order) || isPostdated(order)) {
             return false;
         }
         Outcome outcome = ledger.judge(order);

@@ -1,5 +1,7 @@
 package gavel.core.log;
 
+import gavel.crypto.sign.SigningKey;
+import gavel.protocol.ledger.Draft;
 import gavel.core.TestCluster;
 import gavel.crypto.group.Scalar;
 import gavel.crypto.sign.VerifyingKey;
@@ -103,6 +105,18 @@ final class Market {
 
     Order order(long height, Instruction instruction) {
         return sign(new Order.After(height, instruction));
+    }
+
+    Draft draft(long height, Instruction instruction) {
+        return new Draft(cluster.id(), ++issuedNs, new Order.After(height, instruction), List.of());
+    }
+
+    Order signed(long height, Instruction instruction, SigningKey... signers) {
+        Draft draft = draft(height, instruction);
+        for (SigningKey signer : signers) {
+            draft = draft.signedBy(signer);
+        }
+        return draft.order();
     }
 
     /** As releases up to 2.0.0 signed it. */

@@ -20,13 +20,13 @@ final class Access {
 
     /** Whom a route is for. */
     enum Audience {
-        /** The exchange's pass alone. A route that names no audience has this one. */
+        /** The pass of any of the exchange's keys. A route that names no audience has this one. */
         EXCHANGE,
 
         /** The same with {@link Pass#EXPORT_LIFE}, but anyone if the path names a public auction. */
         AUDITOR,
 
-        /** The pass of the account that the path names, or the exchange's. */
+        /** The pass of the account that the path names, or of a key of the exchange that sees deposits. */
         ACCOUNT,
 
         /** The body shows whose entries are meant, so the route reads that and then asks {@link Access#viewer} or {@link KeyObjections}. */
@@ -93,8 +93,12 @@ final class Access {
 
     private void asAuditor(Request request, Runnable step) {
         BiConsumer<Pass, Duration> check = (pass, life) -> verify(request, pass, life, () -> {
-            requireExchange(pass);
-            step.run();
+            // An urgent order needs some of these reads without a quorum.
+            if (isExchange(pass)) {
+                step.run();
+            } else {
+                asCurrentExchange(request, pass, step);
+            }
         });
         if (request.namesAuction()) {
             // The longer life is for finishing an export, so it reaches no auction that closed later.
@@ -117,7 +121,7 @@ final class Access {
                 pass,
                 Pass.LIFE,
                 () -> withLedger(request, () -> {
-                    if (isExchange(pass)) {
+                    if (backend.ledger().exchangeKeys().seesDeposits(pass.key())) {
                         step.run();
                         return;
                     }
@@ -128,10 +132,21 @@ final class Access {
 
     private void asExchange(Request request, Runnable step) {
         Pass pass = pass(request, "");
-        verify(request, pass, Pass.LIFE, () -> {
-            requireExchange(pass);
-            withLedger(request, step);
+        verify(request, pass, Pass.LIFE, () -> asCurrentExchange(request, pass, step));
+    }
+
+    private void asCurrentExchange(Request request, Pass pass, Runnable step) {
+        withLedger(request, () -> {
+            if (!isExchange(pass)) {
+                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this, with a key that is not revoked or replaced");
+            }
+            step.run();
         });
+    }
+
+    /** For a request that was admitted as the exchange's. */
+    boolean seesDeposits(Request request) {
+        return backend.ledger().exchangeKeys().seesDeposits(pass(request, "").key());
     }
 
     /** Runs {@code open} for a public auction. For any other, {@code confidential} gets a pass that it has yet to check. */
@@ -215,14 +230,8 @@ final class Access {
         return endOf.map(auction -> backend.ledger().ended(auction).isPresent()).orElse(true);
     }
 
-    private void requireExchange(Pass pass) {
-        if (!isExchange(pass)) {
-            throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this");
-        }
-    }
-
     private boolean isExchange(Pass pass) {
-        return pass.key().equals(backend.cluster().roster().exchange());
+        return backend.ledger().exchangeKeys().mayRead(pass.key());
     }
 
     private static void refuse(Optional<Problem> objection) {

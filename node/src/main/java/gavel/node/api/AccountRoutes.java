@@ -1,5 +1,7 @@
 package gavel.node.api;
 
+import gavel.protocol.api.Balance;
+import gavel.protocol.Money;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import java.util.Arrays;
@@ -11,7 +13,10 @@ import java.util.function.Supplier;
 final class AccountRoutes {
     private final Backend backend;
 
-    AccountRoutes(Backend backend) {
+    private final Access access;
+
+    AccountRoutes(Backend backend, Access access) {
+        this.access = access;
         this.backend = backend;
     }
 
@@ -28,6 +33,7 @@ final class AccountRoutes {
     /** A page has only this shard's accounts, so that many shards need no more pages than one. */
     void accounts(Request request) {
         int from = request.position("from");
+        boolean seesDeposits = access.seesDeposits(request);
         backend.onCore(
                 request,
                 () -> replyWithHeld(request, OptionalInt.empty(), () -> {
@@ -38,7 +44,7 @@ final class AccountRoutes {
                     return new Replies.Balances(
                             Arrays.stream(numbers)
                                     .limit(Limits.ACCOUNTS_PER_PAGE)
-                                    .mapToObj(number -> AccountViews.balance(backend.validator(), number))
+                                    .mapToObj(number -> seesDeposits ? AccountViews.balance(backend.validator(), number) : Balance.of(backend.ledger().account(number), Money.ZERO))
                                     .toList(),
                             Arrays.stream(numbers)
                                     .skip(Limits.ACCOUNTS_PER_PAGE)

@@ -57,7 +57,7 @@ public final class Api implements AutoCloseable {
         RollRoutes rolls = new RollRoutes(backend);
         ResultRoutes results = new ResultRoutes(backend, auctions);
         ConnectionRoutes connection = new ConnectionRoutes(backend);
-        AccountRoutes accounts = new AccountRoutes(backend);
+        AccountRoutes accounts = new AccountRoutes(backend, access);
         AuditRoutes audit = new AuditRoutes(backend, auctions);
         ExchangeRoutes exchange = new ExchangeRoutes(backend, auctions);
         // A router tries routes in order, so the hot one is first.
@@ -106,6 +106,7 @@ public final class Api implements AutoCloseable {
                 get(Urls.HEIGHT, exchange::height).openTo(ANYONE),
                 get(Urls.CANCELLATIONS, exchange::latestCommit).openTo(AUDITOR),
                 post(Urls.CANCELLATIONS, exchange::hold).openTo(ANYONE),
+                get(Urls.EXCHANGE_KEYS, exchange::exchangeKeys).openTo(ANYONE),
                 get(Urls.PAYOUTS, exchange::payouts),
                 get(Urls.terms(":auction"), exchange::terms),
                 get(Urls.keys(":auction", ":account"), exchange::keys),

@@ -29,7 +29,7 @@ final class ExchangeRoutes {
     void hold(Request request) {
         urgent.read(request, body -> {
             Order order = Optional.of(body)
-                    .filter(bytes -> Order.isSigned(backend.cluster(), bytes))
+                    .filter(bytes -> Order.isSigned(backend.cluster(), backend.ledger().exchangeKeys(), bytes))
                     .map(OrderRoute::decodeCurrent)
                     .filter(signed -> signed.instruction().isUrgent())
                     .orElseThrow(() -> new Problem(
@@ -54,6 +54,10 @@ final class ExchangeRoutes {
                 backend,
                 request,
                 () -> request.reply(new Replies.Height(backend.ledger().height())));
+    }
+
+    void exchangeKeys(Request request) {
+        CurrentLedger.read(backend, request, () -> request.reply(backend.ledger().exchangeKeys()));
     }
 
     void terms(Request request) {

@@ -1,5 +1,6 @@
 package gavel.node.api;
 
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.node.port.FairQueue;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
@@ -42,7 +43,8 @@ final class OrderRoute {
     }
 
     private void check(Request request, byte[] body) {
-        if (Order.isSigned(backend.cluster(), body)) {
+        ExchangeKeys keys = backend.ledger().exchangeKeys();
+        if (Order.isSigned(backend.cluster(), keys, body)) {
             Order order = decodeCurrent(body);
             request.on(backend.orders(), () -> {
                 backend.requireRecovered();
@@ -53,7 +55,18 @@ final class OrderRoute {
         if (body.length <= SMALL_BYTES) {
             var _ = decode(body);
         }
-        request.reply(new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty()));
+        OrderReply refusal = new OrderReply(new Outcome.Refused(Refusal.BAD_SIGNATURE, ""), Optional.empty());
+        if (!Order.namesSigners(body)) {
+            request.reply(refusal);
+            return;
+        }
+        // Its key may have been granted a moment ago.
+        CurrentLedger.read(backend, request, () -> {
+            if (!backend.ledger().exchangeKeys().equals(keys)) {
+                throw new Problem(Problem.Kind.NOT_READY, "the exchange's keys have just changed; send it again");
+            }
+            request.reply(refusal);
+        });
     }
 
     private void answer(Request request, OrderReply reply) {

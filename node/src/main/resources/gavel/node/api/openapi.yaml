@@ -595,6 +595,17 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Replies.Holding"}}
             application/vnd.gavel.wire: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/exchange-keys:
+    get:
+      operationId: exchangeKeys
+      summary: Who may sign what for the exchange
+      responses:
+        "200":
+          description: The root, and every key that it has granted.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ExchangeKeys"}}
+            application/vnd.gavel.wire: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payouts:
     get:
       operationId: payouts
@@ -1226,6 +1237,12 @@ components:
     Disclosure:
       type: string
       enum: [public, confidential]
+    Draft.Approval:
+      type: object
+      required: [key, signature]
+      properties:
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        signature: {$ref: "#/components/schemas/Signature"}
     Edition:
       type: string
       enum: [v4, v5, v6]
@@ -1269,6 +1286,31 @@ components:
         lane: {$ref: "#/components/schemas/LaneId"}
         count: {type: integer}
         head: {$ref: "#/components/schemas/Digest"}
+    ExchangeKeys:
+      type: object
+      required: [root, rootAt, twoSignatures, twoSignaturesAt, grants, formerRoots]
+      properties:
+        root: {$ref: "#/components/schemas/ExchangeKeys.Root"}
+        rootAt: {type: integer, format: int64}
+        twoSignatures: {type: boolean}
+        twoSignaturesAt: {type: integer, format: int64}
+        grants: {type: array, items: {$ref: "#/components/schemas/ExchangeKeys.Grant"}}
+        formerRoots: {type: array, items: {$ref: "#/components/schemas/VerifyingKey"}}
+    ExchangeKeys.Grant:
+      type: object
+      required: [name, key, roles, grantedAt, revoked]
+      properties:
+        name: {type: string}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
+        grantedAt: {type: integer, format: int64}
+        revoked: {type: boolean}
+    ExchangeKeys.Root:
+      type: object
+      required: [threshold, keys]
+      properties:
+        threshold: {type: integer}
+        keys: {type: array, items: {$ref: "#/components/schemas/VerifyingKey"}}
     Exclusion:
       type: object
       required: [path, endorsements]
@@ -1310,6 +1352,10 @@ components:
         - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
         - {$ref: "#/components/schemas/Instruction.Amend"}
         - {$ref: "#/components/schemas/Instruction.Curtail"}
+        - {$ref: "#/components/schemas/Instruction.GrantKey"}
+        - {$ref: "#/components/schemas/Instruction.RevokeKey"}
+        - {$ref: "#/components/schemas/Instruction.SetRoot"}
+        - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1335,6 +1381,10 @@ components:
           withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
           amend: "#/components/schemas/Instruction.Amend"
           curtail: "#/components/schemas/Instruction.Curtail"
+          grant_key: "#/components/schemas/Instruction.GrantKey"
+          revoke_key: "#/components/schemas/Instruction.RevokeKey"
+          set_root: "#/components/schemas/Instruction.SetRoot"
+          two_signatures: "#/components/schemas/Instruction.TwoSignatures"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1412,6 +1462,14 @@ components:
         account: {type: string}
         key: {$ref: "#/components/schemas/VerifyingKey"}
         deposit: {$ref: "#/components/schemas/Money"}
+    Instruction.GrantKey:
+      type: object
+      required: [type, name, key, roles]
+      properties:
+        type: {type: string, enum: [grant_key]}
+        name: {type: string}
+        key: {$ref: "#/components/schemas/VerifyingKey"}
+        roles: {type: array, items: {$ref: "#/components/schemas/Role"}}
     Instruction.HandOver:
       type: object
       required: [type, roster, key]
@@ -1493,6 +1551,12 @@ components:
         type: {type: string, enum: [revoke]}
         account: {type: string}
         replacement: {$ref: "#/components/schemas/VerifyingKey"}
+    Instruction.RevokeKey:
+      type: object
+      required: [type, name]
+      properties:
+        type: {type: string, enum: [revoke_key]}
+        name: {type: string}
     Instruction.RosterV1:
       type: object
       required: [name, epoch, threshold, shards, exchange, members]
@@ -1503,6 +1567,12 @@ components:
         shards: {type: integer}
         exchange: {$ref: "#/components/schemas/VerifyingKey"}
         members: {type: array, items: {$ref: "#/components/schemas/Roster.Member"}}
+    Instruction.SetRoot:
+      type: object
+      required: [type, root]
+      properties:
+        type: {type: string, enum: [set_root]}
+        root: {$ref: "#/components/schemas/ExchangeKeys.Root"}
     Instruction.Suspend:
       type: object
       required: [type, account, suspended]
@@ -1523,6 +1593,12 @@ components:
       properties:
         account: {type: string}
         amount: {$ref: "#/components/schemas/Money"}
+    Instruction.TwoSignatures:
+      type: object
+      required: [type, needed]
+      properties:
+        type: {type: string, enum: [two_signatures]}
+        needed: {type: boolean}
     Instruction.WithdrawLots:
       type: object
       required: [type, auction, lots]
@@ -1622,6 +1698,7 @@ components:
       properties:
         type: {type: string, enum: [order]}
         issuedNs: {type: string, pattern: '^-?[0-9]+$'}
+        signers: {$ref: "#/components/schemas/Order.Signers"}
         content: {$ref: "#/components/schemas/Order.Content"}
         signature: {$ref: "#/components/schemas/Signature"}
     Order.After:
@@ -1648,6 +1725,10 @@ components:
         - {$ref: "#/components/schemas/Instruction.WithdrawLots"}
         - {$ref: "#/components/schemas/Instruction.Amend"}
         - {$ref: "#/components/schemas/Instruction.Curtail"}
+        - {$ref: "#/components/schemas/Instruction.GrantKey"}
+        - {$ref: "#/components/schemas/Instruction.RevokeKey"}
+        - {$ref: "#/components/schemas/Instruction.SetRoot"}
+        - {$ref: "#/components/schemas/Instruction.TwoSignatures"}
         - {$ref: "#/components/schemas/Instruction.Drop"}
         - {$ref: "#/components/schemas/Instruction.HandOver"}
         - {$ref: "#/components/schemas/Instruction.Inherit"}
@@ -1674,6 +1755,10 @@ components:
           withdraw_lots: "#/components/schemas/Instruction.WithdrawLots"
           amend: "#/components/schemas/Instruction.Amend"
           curtail: "#/components/schemas/Instruction.Curtail"
+          grant_key: "#/components/schemas/Instruction.GrantKey"
+          revoke_key: "#/components/schemas/Instruction.RevokeKey"
+          set_root: "#/components/schemas/Instruction.SetRoot"
+          two_signatures: "#/components/schemas/Instruction.TwoSignatures"
           drop: "#/components/schemas/Instruction.Drop"
           hand_over: "#/components/schemas/Instruction.HandOver"
           inherit: "#/components/schemas/Instruction.Inherit"
@@ -1682,6 +1767,13 @@ components:
           hand_over_v1: "#/components/schemas/Instruction.HandOverV1"
           inherit_v1: "#/components/schemas/Instruction.InheritV1"
           after: "#/components/schemas/Order.After"
+    Order.Signers:
+      type: object
+      required: [content, last, others]
+      properties:
+        content: {$ref: "#/components/schemas/Digest"}
+        last: {$ref: "#/components/schemas/VerifyingKey"}
+        others: {type: array, items: {$ref: "#/components/schemas/Draft.Approval"}}
     OrderReply:
       type: object
       required: [outcome]
@@ -1934,7 +2026,7 @@ components:
         stampNs: {type: string, pattern: '^-?[0-9]+$'}
     Refusal:
       type: string
-      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, older_rules, sold_whole, not_settled, cut_further, refund_too_large]
+      enum: [bad_signature, busy, too_old, unknown_account, account_exists, key_taken, reference_taken, too_much_money, insufficient_funds, too_many_changes, ledger_full, name_taken, too_many_auctions, auction_ended, unknown_auction, past_close_entry, unsettled_auction, bad_successor, handed_over, not_inherited, bad_inheritance, other_reserves, no_room, retired, inherited_name, nothing_to_revoke, names_unknown, unknown_lot, past_close, too_many_divisible_lots, older_rules, sold_whole, not_settled, cut_further, refund_too_large, not_permitted, too_few_of_the_root, second_signature, new_root_unproved, keys_changed, key_granted_before, unknown_key, too_many_keys]
     Replies.Acceptance:
       type: object
       required: [accepted]
@@ -2101,6 +2193,9 @@ components:
       properties:
         quantity: {type: integer}
         filled: {type: integer}
+    Role:
+      type: string
+      enum: [market, accounts, money, read]
     Roster:
       type: object
       required: [name, epoch, threshold, shards, exchange, members]

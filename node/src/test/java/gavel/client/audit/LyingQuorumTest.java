@@ -70,6 +70,7 @@ class LyingQuorumTest extends OnExportedDays {
                                         instanceof
                                         Order(
                                                 long issuedNs,
+var _,
                                                 Order.After(long height, Instruction.ListAuction terms),
                                                 var signature)
                                 && terms.listing().name().equals("busy")

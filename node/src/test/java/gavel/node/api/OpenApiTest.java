@@ -2,6 +2,7 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AccountProof;
@@ -39,6 +40,7 @@ class OpenApiTest {
                             LotShares.class,
                             OpenedChunk.class,
                             Ended.class,
+ExchangeKeys.class,
                             OrderReply.class,
                             CertifiedCheckpoint.class,
                             Problem.Body.class),

@@ -38,6 +38,7 @@ public final class Urls {
     public static final String ORDERS = "/v1/orders";
     public static final String CANCELLATIONS = "/v1/cancellations";
     public static final String PAYOUTS = "/v1/payouts";
+    public static final String EXCHANGE_KEYS = "/v1/exchange-keys";
     public static final String BLOCKS = "/v1/log/blocks";
     public static final String HEIGHT = "/v1/log/height";
     public static final String SUCCESSOR = "/v1/log/successor";

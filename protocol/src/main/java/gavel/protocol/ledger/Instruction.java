@@ -52,6 +52,10 @@ public sealed interface Instruction extends Order.Content {
             case WithdrawLots lots -> TOPIC.hash("lots", lots);
             case Amend amend -> TOPIC.hash("amendment", amend);
             case Curtail curtail -> TOPIC.hash("curtailment", curtail.auction());
+            case GrantKey grant -> TOPIC.hash("grant", grant.name());
+            case RevokeKey revoke -> TOPIC.hash("end of a grant", revoke.name());
+            case SetRoot _ -> TOPIC.hash("root");
+            case TwoSignatures _ -> TOPIC.hash("two signatures");
             case Allow _ -> TOPIC.hash("allowances");
             case Drop drop -> drop.topic();
             case HandOver _, HandOverV1 _ -> TOPIC.hash("handover");
@@ -61,11 +65,29 @@ public sealed interface Instruction extends Order.Content {
         };
     }
 
-    /** Whether it races an auction's cuts, so that validators hold it and put it first. */
+    /** A key with any of these may give it. The root may give every order. */
+    default Set<Role> givenBy() {
+        return switch (this) {
+            case ListAuction _, Cancel _, OnOpenLots _, Curtail _, Recall _ -> Set.of(Role.MARKET);
+            case Enrol _, Allow _, Suspend _, Revoke _, ChangeKey _ -> Set.of(Role.ACCOUNTS);
+            case Credit _, PayOut _ -> Set.of(Role.MONEY);
+            case Drop _ -> Set.of(Role.MARKET, Role.ACCOUNTS);
+            case OnKeys _, HandOver _, Inherit _ -> Set.of();
+            case ListAuctionV1 _, SuspendV1 _, PayOutV1 _, RecallV1 _, HandOverV1 _, InheritV1 _ -> Set.of();
+        };
+    }
+
+    /** Whether it pays an account's money out, or lets another key spend it. The root can ask for two signatures on those. */
+    default boolean movesFundsOut() {
+        return this instanceof PayOut || this instanceof PayOutV1 || this instanceof ChangeKey || this instanceof Revoke;
+    }
+
+    /** Whether it races an auction's cuts or a thief's orders, so that validators hold it and put it first. */
     default boolean isUrgent() {
         return this instanceof Cancel
                 || this instanceof OnOpenLots
                 || this instanceof Revoke
+|| this instanceof RevokeKey
                 || (this instanceof Suspend it && it.suspended());
     }
 
@@ -306,6 +328,36 @@ public sealed interface Instruction extends Order.Content {
             charged = List.copyOf(charged);
         }
     }
+
+    /** It changes the {@link ExchangeKeys}. */
+    sealed interface OnKeys extends Instruction {}
+
+    @Tag(23)
+    record GrantKey(String name, VerifyingKey key, List<Role> roles) implements OnKeys {
+        public GrantKey {
+            Names.check("key", name);
+            if (roles.isEmpty() || Set.copyOf(roles).size() < roles.size()) {
+                throw new IllegalArgumentException("a key has at least one role, and each once");
+            }
+            roles = List.copyOf(roles);
+        }
+    }
+
+    /** Ends a granted key's passes, and its orders that are not yet logged. The key itself may sign this, so that nobody has to fetch the root first. */
+    @Tag(24)
+    record RevokeKey(String name) implements OnKeys {
+        public RevokeKey {
+            Names.check("key", name);
+        }
+    }
+
+    /** Replaces the root. Each key that is new to it must sign too. */
+    @Tag(25)
+    record SetRoot(ExchangeKeys.Root root) implements OnKeys {}
+
+    /** Says whether each order that {@link #movesFundsOut} needs two keys. */
+    @Tag(26)
+    record TwoSignatures(boolean needed) implements OnKeys {}
 
     /** Changes nothing, but overtakes the orders on a topic that were signed before it and still wait somewhere. */
     @Tag(14)

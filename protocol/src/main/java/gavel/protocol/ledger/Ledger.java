@@ -50,11 +50,13 @@ public final class Ledger {
     /** The editions that it has adopted, by the heights of their blocks. */
     private final NavigableMap<Long, Edition> adopted = new ConcurrentSkipListMap<>();
 
+    private volatile ExchangeKeys exchangeKeys;
     private @Nullable Auction lastSettled;
     private @Nullable Judged judged;
 
     public Ledger(Cluster cluster) {
         this.cluster = cluster;
+        this.exchangeKeys = ExchangeKeys.of(cluster.roster());
         this.accounts = new Accounts(cluster);
         this.payouts = new Payouts(accounts, () -> upgradedAt > 0);
         this.succession = new Succession(cluster);
@@ -94,6 +96,25 @@ public final class Ledger {
     /** {@link Auction#rules} for one that has ended. */
     public Edition rules(Ended auction) {
         return rulesAt(auction.listedAt());
+    }
+
+    /** Safe on any thread. */
+    public ExchangeKeys exchangeKeys() {
+        return exchangeKeys;
+    }
+
+    void setExchangeKeys(ExchangeKeys keys) {
+        exchangeKeys = keys;
+    }
+
+    /** Why its keys may not give this order. Such a one is never logged, so that a key with no rights cannot fill the log. */
+    public Optional<Refusal> objection(Order order) {
+        return exchangeKeys.objection(order.keys(cluster), order);
+    }
+
+    /** Whether the ledger may have forgotten it. A thief can bring that about, so it does not stop the revocation of a key. */
+    public boolean isTooOld(Order order) {
+        return orders.tooOld(order) && !exchangeKeys.wouldRevoke(order.instruction());
     }
 
     /** In the order listed. */
@@ -173,7 +194,7 @@ public final class Ledger {
     public boolean reachesBack(Order order, long timeNs) {
         Stream<Auction> concerned = switch (order.instruction()) {
             case Instruction.OnOpenLots lots -> auction(lots.auction()).stream();
-            case Instruction.Cancel _ -> Stream.empty();
+            case Instruction.Cancel _, Instruction.RevokeKey _ -> Stream.empty();
             case Instruction other -> auctions.unsettled().stream().filter(_ -> other.isUrgent());
         };
         return concerned.anyMatch(
@@ -258,7 +279,7 @@ public final class Ledger {
     /** Whether the command belongs in the next block. */
     public boolean wants(Command command) {
         return switch (command) {
-            case Order order -> successor().isEmpty() && decided(order).isEmpty() && !orders.tooOld(order);
+            case Order order -> successor().isEmpty() && decided(order).isEmpty() && !isTooOld(order) && objection(order).isEmpty();
             case Command.OrderV1(Order order) -> wants(order);
             case Command.Close close ->
                 close.shard() >= 0
@@ -347,7 +368,7 @@ public final class Ledger {
                         adoptedAt(Edition.V6),
                         orders.oldReferences().image()))
                 .filter(kept -> !kept.isEmpty());
-        Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(auctions.amendments(), auctions.refunds()))
+        Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(auctions.amendments(), auctions.refunds(), Optional.of(exchangeKeys).filter(keys -> !keys.equals(ExchangeKeys.of(cluster.roster())))))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines, v5, v6),
@@ -393,6 +414,7 @@ public final class Ledger {
             v5.v6Height().ifPresent(at -> adopted.put(at, Edition.V6));
             orders.oldReferences().restore(v5.oldReferences());
         });
+        exchangeKeys = snapshot.v6().flatMap(Snapshot.V6::keys).orElseGet(() -> ExchangeKeys.of(cluster.roster()));
         succession.restore(snapshot.predecessor(), snapshot.successor());
         succession.restoreNames(snapshot.inheritedNames().stream());
         auctions.restore(snapshot);
@@ -437,7 +459,8 @@ public final class Ledger {
                 RefusedException.unless(
                         ruling.outcome().isRepeat()
                                 || ruling.outcome() instanceof Outcome.Crossed
-                                || !orders.isOvertaken(order),
+                                || order.instruction() instanceof Instruction.RevokeKey
+|| !orders.isOvertaken(order),
                         Refusal.TOO_OLD,
                         "");
                 judged = new Judged(order, ruling);

@@ -120,7 +120,7 @@ public final class OrderMemory {
         if (byAge.size() > MAX_ORDERS) {
             Decided oldest = byAge.removeFirst();
             byOrder.remove(oldest.order());
-            forgottenNs = oldest.issuedNs();
+            forgottenNs = Math.max(forgottenNs, oldest.issuedNs());
             if (topics.remove(oldest.order()) != null) {
                 forgottenHeight = Math.max(forgottenHeight, oldest.height());
             }

@@ -90,6 +90,7 @@ final class OrderRules {
                 lotOrders.withdraw(auction, lots, order.issuedNs());
             case Instruction.Amend(Digest auction, var lots) -> lotOrders.amend(auction, lots, order);
             case Instruction.Curtail curtail -> lotOrders.curtail(curtail, draft);
+            case Instruction.OnKeys change -> changeKeys(change);
             case Instruction.Drop _ -> Ruling.applied(() -> {});
             case Instruction.HandOver(Roster next, ThresholdKey key) -> {
                 RefusedException.unless(next.succeeds(cluster), Refusal.BAD_SUCCESSOR, "");
@@ -113,6 +114,15 @@ final class OrderRules {
                 && !accounts.named(account).orElseThrow().key().equals(key);
     }
 
+    private Ruling changeKeys(Instruction.OnKeys order) {
+        RefusedException.unless(ledger.rules().has(Edition.V6), Refusal.OLDER_RULES, "");
+        ExchangeKeys keys = ledger.exchangeKeys();
+        // Only an effect knows its block's height.
+        return keys.after(order, 0).equals(keys)
+                ? Ruling.REPEATED
+                : Ruling.applied(() -> ledger.setExchangeKeys(keys.after(order, ledger.height())));
+    }
+
     private Ruling handOver(Roster next, ThresholdKey key) {
         if (!auctions.unsettled().isEmpty()) {
             throw new RefusedException(
@@ -127,6 +137,7 @@ final class OrderRules {
                 ledger.rules(),
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.v5().ifPresent(v5 -> orders.oldReferences().restore(v5.oldReferences()));
+                    last.v6().flatMap(Snapshot.V6::keys).ifPresent(keys -> ledger.setExchangeKeys(keys.inherited(cluster.roster(), ledger.height())));
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
                     last.lines().ifPresent(lines -> accounts.allow(lines.allowances()));

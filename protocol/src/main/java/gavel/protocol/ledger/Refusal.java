@@ -2,7 +2,7 @@ package gavel.protocol.ledger;
 
 /** Why an order has no effect. New refusals go at the end. */
 public enum Refusal {
-    BAD_SIGNATURE("the order is not signed by this cluster's exchange key"),
+    BAD_SIGNATURE("the order is not signed by a key of this cluster's exchange"),
     BUSY("this validator has too many orders waiting; send the same order again"),
     TOO_OLD(
             "another order about the same thing was decided after this one was signed, or it is dated before all that the ledger remembers; if it is still meant, check the clock and give it again"),
@@ -47,7 +47,15 @@ public enum Refusal {
     SOLD_WHOLE("a lot that is sold whole has no megawatts to change"),
     NOT_SETTLED("only a settled auction has awards to cut; before its close, amend it"),
     CUT_FURTHER("a lot has been cut to less already, and a curtailment cannot be undone"),
-    REFUND_TOO_LARGE("the refunds exceed what the order proves that the auction charged for megawatts");
+    REFUND_TOO_LARGE("the refunds exceed what the order proves that the auction charged for megawatts"),
+    NOT_PERMITTED("this key may not give this order: it lacks the role, or is revoked or replaced. See 'gavel exchange keys'"),
+    TOO_FEW_OF_THE_ROOT("too few of the root's keys have signed. They sign a draft with 'gavel exchange sign'"),
+    SECOND_SIGNATURE("this needs two keys with its role. Give the command with --draft, and have both sign that"),
+    NEW_ROOT_UNPROVED("each key that is new to the root must sign too, which shows that it works"),
+    KEYS_CHANGED("the order was drafted or signed before its keys had their present rights; make it anew"),
+    KEY_GRANTED_BEFORE("this name or this key has been used before, and each is given only once"),
+    UNKNOWN_KEY("no key of this name has been granted"),
+    TOO_MANY_KEYS("the ledger has reached its limit of the exchange's keys");
 
     private final String explanation;
 

@@ -63,6 +63,9 @@ public enum Invariant {
     /** An order voids bids only if a quorum voted for it by 10 s after their close, by the honest voters' clocks. */
     BARS_ARE_NOT_BACKDATED,
 
+    /** The log has an order only if keys that work at its block, and did when they signed, have the right to give it. */
+    ORDERS_ARE_AUTHORISED,
+
     /** Every result, row and rank that an honest validator serves is the naive model's. */
     RESULTS_MATCH_THE_MODEL,
     /** Every honest validator's balances are the naive model's, at every height of the log. */

@@ -42,6 +42,7 @@ final class LogWatch {
     private final Agenda agenda;
     private final Function<Digest, AuctionWatch> auctions;
     private final RulesWatch rules;
+    private final KeyBook keys;
     private final Books books = new Books();
     private final Map<Long, BlockHeader> committed = new HashMap<>();
     private final Map<Digest, Map<Integer, Vote>> commitVotes = new HashMap<>();
@@ -62,6 +63,7 @@ final class LogWatch {
             RulesWatch rules,
             Function<Digest, AuctionWatch> auctions) {
         this.cluster = cluster;
+        this.keys = new KeyBook(cluster.roster().exchange());
         this.liars = liars;
         this.agenda = agenda;
         this.rules = rules;
@@ -70,6 +72,10 @@ final class LogWatch {
 
     long height() {
         return moneyByHeight.size() - 1L;
+    }
+
+    KeyBook keys() {
+        return keys;
     }
 
     Optional<Outcome> outcome(Order order) {
@@ -157,6 +163,9 @@ final class LogWatch {
             case Order order -> {
                 Outcome outcome = header.decision().orElseThrow().outcome();
                 ONE_LOG.require(outcomes.put(order.subject(), outcome) == null, () -> "an order was decided twice");
+                Invariant.ORDERS_ARE_AUTHORISED.require(
+                        order.verify(cluster) && keys.allows(order.keys(cluster), order.instruction(), order.height()),
+                        () -> order.instruction() + " was logged under " + order.keys(cluster));
                 requireVotesInTime(header, order, outcome);
                 apply(order, outcome);
             }
@@ -201,6 +210,7 @@ final class LogWatch {
             case Outcome.Applied _
             when order.instruction() instanceof Instruction.Curtail curtail ->
                 books.refund(curtail, auctions.apply(curtail.auction()).megawattsCents());
+            case Outcome.Applied _ when order.instruction() instanceof Instruction.OnKeys change -> keys.apply(change, height() + 1);
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {
                 rules.list(auction);

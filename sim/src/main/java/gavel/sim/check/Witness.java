@@ -74,6 +74,11 @@ public final class Witness implements Network.Tap {
         return rules.now();
     }
 
+    /** As the log has them. */
+    public KeyBook exchangeKeys() {
+        return log.keys();
+    }
+
     public long logHeight() {
         return log.height();
     }

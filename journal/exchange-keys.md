@@ -1,0 +1,36 @@
+# The exchange's keys
+
+**The problem.** One plain file listed, credited, paid out and re-keyed traders, and the billing job needed it too. Only a handover could replace it, which the same file had to sign.
+
+## Where a right is checked
+
+| option | outcome |
+| --- | --- |
+| an order carries the root's certificate for its key, and `verify` needs no ledger | a revocation still needs the ledger, so there would be two checks. Handovers would need new certificates |
+| log the order, and refuse it there | the refusal has a proof. But a `read` key, or a revoked one, could fill the log and overtake every topic |
+| **`verify` checks the signatures, and `Ledger.wants` the rights** | chosen. Every place that asks whether the ledger wants a command got the rule for nothing, the audit too |
+
+A refusal outside the log loses "each order is decided once": a liar could keep the order until its key is granted, or until two signatures are no longer needed. So a right counts only for orders signed at or after its height.
+For the same reason a further signature never makes an order worse. My first draft refused an order with any revoked signer, and a liar could then have stripped that signature from an order that the exchange had seen refused.
+
+An order was named by its signature. With three keys of which two suffice, that gives several names for one draft, so such an order is named by its date and content.
+
+## What a thief could do with the rules as they were
+
+Until now, whoever could sign could also do anything else, so no rule had to hold against a signer.
+
+| with a granted key | what stops it | test |
+| --- | --- | --- |
+| fill the 256 held orders and the pool's 64 with backdated amendments, which go oldest first | a revocation has a place of its own in both, and goes first | `StolenKeyTest` |
+| overtake the revocation with a `Drop` on its topic | it is never overtaken. A name is granted once, so a late one can do no harm | `ExchangeKeysTest` |
+| log 4,096 orders dated in the far future, after which the ledger takes no order ever again | no vote for one dated a minute ahead, and a revocation is never too old | both |
+| have a postdated cancellation held, which then blocks every cut while it gets no vote | it is not held | `StolenKeyTest` |
+
+A root of k of n can take hours to gather, and the thief has minutes. So a key may revoke itself, which gains a thief nothing but the key's end.
+
+## What is left
+
+- `credit` takes one signature, so a stolen `money` key can fund an accomplice's bids. Getting the money out takes two.
+- A stolen `market` key can cancel auctions, and curtail settled ones with refunds up to what they charged. The audit shows both, and nothing undoes them.
+- A granted key can overtake a waiting draft with a `Drop`, until it is revoked.
+- A validator that is cut off honours a revoked key's pass for an export until it hears of the revocation. A liar always could.
