@@ -14,6 +14,7 @@ A refusal outside the log loses "each order is decided once": a liar could keep 
 For the same reason a further signature never makes an order worse. My first draft refused an order with any revoked signer, and a liar could then have stripped that signature from an order that the exchange had seen refused.
 
 An order was named by its signature. With three keys of which two suffice, that gives several names for one draft, so such an order is named by its date and content.
+The simulator then found, on 2 of its first 20 such days, a validator that gave all callers of one name the refusal of the first caller's signatures.
 
 ## What a thief could do with the rules as they were
 

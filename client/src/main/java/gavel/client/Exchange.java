@@ -1,6 +1,5 @@
 package gavel.client;
 
-import gavel.client.ask.Figures;
 import gavel.client.ask.Inquiry;
 import gavel.client.ask.Paging;
 import gavel.client.clock.Times;
@@ -26,11 +25,8 @@ import gavel.protocol.ledger.Payout;
 import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Stage;
 import gavel.protocol.legacy.InheritedNames;
-import gavel.protocol.log.OrderReply;
 import gavel.protocol.market.Capacity;
 import gavel.wire.Digest;
-import gavel.wire.MalformedException;
-import gavel.wire.Wire;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gives the exchange's orders under one of its keys. Each is safe to give again. {@link Orders} takes those that need several keys. Thread-safe. */
@@ -206,8 +201,9 @@ public final class Exchange {
     private CompletableFuture<Long> heightWithOrWithoutQuorum() {
         CompletableFuture<Long> proved = provedHeight();
 
-        CompletableFuture<Long> either =
-                orders.heightOrFailure().orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS).exceptionallyCompose(_ -> proved);
+        CompletableFuture<Long> either = orders.heightOrFailure()
+                .orTimeout(HEIGHT_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionallyCompose(_ -> proved);
         var _ = either.whenComplete((_, _) -> proved.cancel(false));
         return either;
     }
@@ -305,7 +301,11 @@ public final class Exchange {
      * that validators already hold is logged first.
      */
     public CompletableFuture<Outcome> order(Instruction instruction) {
-        return Futures.then(orders.height(), height -> Futures.then(dateNs(), nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, instruction)))));
+        return Futures.then(
+                orders.height(),
+                height -> Futures.then(
+                        dateNs(),
+                        nowNs -> orders.send(Order.sign(cluster, key, nowNs, new Order.After(height, instruction)))));
     }
 
     /** A granted key's order gets no vote while it is dated ahead of the validators' clocks. */
@@ -340,8 +340,8 @@ public final class Exchange {
         Outcome other =
                 new Outcome.Refused(Refusal.OTHER_RESERVES, terms.listing().name());
         // Like any order it waits for a quorum, which a read would not.
-        CompletableFuture<Listing> checked = Futures.then(
-                orders.height(), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
+        CompletableFuture<Listing> checked =
+                Futures.then(orders.height(), _ -> requireNoWiderDisclosure(client.reader(), terms.listing()));
         return Futures.then(
                 Futures.then(checked, _ -> orderKnowingNames(terms)),
                 outcome -> outcome instanceof Outcome.Repeated
@@ -373,5 +373,4 @@ public final class Exchange {
                         .despite(doubt)
                         .agreed());
     }
-
 }

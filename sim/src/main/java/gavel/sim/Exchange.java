@@ -239,8 +239,10 @@ final class Exchange {
                     0,
                     () -> Invariant.ANSWERS_VERIFY.require(
                             witness.outcome(order).equals(said)
-                                    || !witness.exchangeKeys().allows(order.keys(keys.cluster()), order.instruction(), order.height()),
-                            () -> door + " answered " + reply.outcome() + " to an order whose keys may give it"));
+                                    || !witness.exchangeKeys()
+                                            .allows(order.keys(keys.cluster()), order.instruction(), order.height()),
+                            () -> door + " answered " + reply.outcome() + " to " + order.content()
+                                    + ", which its keys may give"));
             return;
         }
         // The witness learns of a commit at the end of the event that makes it.

@@ -31,7 +31,7 @@ record GridFaults(Exchange exchange, Agenda agenda, Dice dice) {
                         new Instruction.Amend(auction.sale().id(), levels(auction, List.of(0, 0, 1, 5, 12, 300))));
             }
             for (int earlier = 0; earlier < (stage == Reached.END ? 3 : dice.nextInt(2)); earlier++) {
-                curtail(agenda.nowNs() + earlier * 300 * MS, auction, earlier);
+                curtail(agenda.nowNs() + 300 * MS * earlier, auction, earlier);
             }
         });
     }

@@ -46,8 +46,12 @@ final class KeyChanges {
             case 0, 1 -> grant();
             case 2, 3 -> new Instruction.RevokeKey("key-" + dice.nextInt(granted + 1));
             case 4 -> new Instruction.TwoSignatures(dice.chance(0.7));
-            default -> new Instruction.SetRoot(new ExchangeKeys.Root(
-                    2, Stream.generate(() -> ring.make().verifyingKey()).limit(3).toList()));
+            default ->
+                new Instruction.SetRoot(new ExchangeKeys.Root(
+                        2,
+                        Stream.generate(() -> ring.make().verifyingKey())
+                                .limit(3)
+                                .toList()));
         };
     }
 
@@ -59,7 +63,8 @@ final class KeyChanges {
     private Instruction theft(AuctionWatch auction) {
         String account = dice.pick(market.traders()).account();
         return switch (dice.nextInt(4)) {
-            case 0 -> new Instruction.PayOut("theft-" + stolen++, List.of(new Instruction.Transfer(account, new Money(1))));
+            case 0 ->
+                new Instruction.PayOut("theft-" + stolen++, List.of(new Instruction.Transfer(account, new Money(1))));
             case 1 -> new Instruction.WithdrawLots(auction.sale().id(), List.of(0));
             case 2 -> new Instruction.Suspend(account, true);
             default -> grant();

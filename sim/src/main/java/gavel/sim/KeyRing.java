@@ -59,7 +59,8 @@ final class KeyRing {
     }
 
     private boolean allows(List<SigningKey> signers, Order order) {
-        List<VerifyingKey> named = signers.stream().map(SigningKey::verifyingKey).toList();
+        List<VerifyingKey> named =
+                signers.stream().map(SigningKey::verifyingKey).toList();
         return witness.exchangeKeys().allows(named, order.instruction(), order.height());
     }
 }

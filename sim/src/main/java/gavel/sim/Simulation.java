@@ -96,7 +96,8 @@ public final class Simulation {
         market = new Market(keys.cluster(), new Capacity(seed), dice.fork());
         rollReaders = new RollReaders(keys.cluster(), fleet, witness, agenda, root.fork());
         fleet.followHeights(rollReaders::onBlock);
-        Optional<KeyRing> ring = Optional.of(new KeyRing(keys, witness, new Dice(-seed))).filter(_ -> hasSeveralKeys());
+        Optional<KeyRing> ring =
+                Optional.of(new KeyRing(keys, witness, new Dice(-seed))).filter(_ -> hasSeveralKeys());
         exchange = new Exchange(keys, ring, fleet, witness, agenda, dice.fork());
         keyChanges = ring.map(it -> new KeyChanges(exchange, it, market, agenda, new Dice(-seed - 1)));
     }

@@ -1,8 +1,5 @@
 package gavel.cli.audit;
 
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import gavel.client.audit.SignedOrder;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
@@ -14,14 +11,17 @@ import gavel.client.audit.Basis;
 import gavel.client.audit.Books;
 import gavel.client.audit.Export;
 import gavel.client.audit.Finding;
+import gavel.client.audit.SignedOrder;
 import gavel.protocol.Cluster;
 import gavel.wire.Digest;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,7 +92,10 @@ public final class AuditCommand extends Action {
         out.printf("Auction   %s (%s)%n", audit.name(), audit.auction());
         audit.totals().ifPresent(totals -> show(totals, out));
         showOrders(
-                Stream.concat(audit.orders().stream(), audit.totals().stream().flatMap(totals -> totals.capacity().curtailments().stream())).toList(),
+                Stream.concat(
+                                audit.orders().stream(),
+                                audit.totals().stream().flatMap(totals -> totals.capacity().curtailments().stream()))
+                        .toList(),
                 out);
         show(audit.verdict(), audit.findings(), audit.gaps(), audit.link(), out);
     }
@@ -101,13 +104,21 @@ public final class AuditCommand extends Action {
     static void showOrders(List<SignedOrder> orders, PrintWriter out) {
         orders.stream()
                 .collect(Collectors.groupingBy(
-                        order -> order.signers().stream().map(Object::toString).sorted().collect(Collectors.joining(" and ")),
+                        order -> order.signers().stream()
+                                .map(Object::toString)
+                                .sorted()
+                                .collect(Collectors.joining(" and ")),
                         LinkedHashMap::new,
-                        Collectors.groupingBy(order -> (order.refused() ? "refused " : "") + order.kind(), LinkedHashMap::new, Collectors.counting())))
+                        Collectors.groupingBy(
+                                order -> (order.refused() ? "refused " : "") + order.kind(),
+                                LinkedHashMap::new,
+                                Collectors.counting())))
                 .forEach((signers, kinds) -> out.printf(
                         "Signed    by %s: %s%n",
                         signers,
-                        kinds.entrySet().stream().map(kind -> kind.getValue() + " " + kind.getKey()).collect(Collectors.joining(", "))));
+                        kinds.entrySet().stream()
+                                .map(kind -> kind.getValue() + " " + kind.getKey())
+                                .collect(Collectors.joining(", "))));
     }
 
     static void show(

@@ -1,6 +1,5 @@
 package gavel.cli.audit;
 
-import gavel.protocol.file.KeyFile;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -8,8 +7,8 @@ import gavel.client.Client;
 import gavel.client.Credential;
 import gavel.client.audit.Export;
 import gavel.client.audit.Exporter;
-import gavel.protocol.Cluster;
 import gavel.protocol.api.AuctionInfo;
+import gavel.protocol.file.KeyFile;
 import gavel.protocol.file.Presence;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +40,10 @@ final class ExportCommand extends ClusterAction {
     private Permission permission;
 
     static final class Permission {
-        @Option(names = "--key", paramLabel = "FILE", description = "A key of the exchange, such as one with the role read.")
+        @Option(
+                names = "--key",
+                paramLabel = "FILE",
+                description = "A key of the exchange, such as one with the role read.")
         private @Nullable Path key;
 
         @Option(

@@ -45,8 +45,7 @@ final class HandoverCommand extends ClusterAction {
         AuditChain earlier = AuditChain.read(client.cluster(), chain);
         HandoverAudit audit;
         try (Bars bars = new Bars(this::progress)) {
-            audit = HandoverAudit.of(
-                    client, permission.credential(), earlier, trust.checkpoints(), bars);
+            audit = HandoverAudit.of(client, permission.credential(), earlier, trust.checkpoints(), bars);
         }
         audit.link()
                 .ifPresent(link ->

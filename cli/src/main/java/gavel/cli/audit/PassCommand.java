@@ -1,12 +1,11 @@
 package gavel.cli.audit;
 
-import java.util.Optional;
-import gavel.client.Futures;
-import gavel.client.Network;
 import gavel.cli.Action;
 import gavel.cli.ClusterOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
+import gavel.client.Futures;
+import gavel.client.Network;
 import gavel.client.clock.Times;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.Cluster;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +45,8 @@ final class PassCommand extends Action {
         SigningKey exchange = KeyFile.read(keyFile);
         if (!exchange.verifyingKey().equals(cluster.roster().exchange())) {
             try (Network network = new Network(cluster)) {
-                if (!Futures.await(network.client().orders().keys(Optional.empty())).mayRead(exchange.verifyingKey())) {
+                if (!Futures.await(network.client().orders().keys(Optional.empty()))
+                        .mayRead(exchange.verifyingKey())) {
                     throw new Failure(Exit.BAD_INPUT, keyFile + " is not a working key of this cluster's exchange");
                 }
             }

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Words;
 import gavel.client.Client;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.cli.Words;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -258,9 +258,16 @@ final class BarOrders {
             }
             if (draft.isGiven()) {
                 if (!planned && !revoke) {
-                    throw new IllegalArgumentException("an auction may be open when the draft is sent, so give --planned or --revoke");
+                    throw new IllegalArgumentException(
+                            "an auction may be open when the draft is sent, so give --planned or --revoke");
                 }
-                return draft(draft, client.orders().draft(revoke ? new Instruction.Revoke(account, replacement) : new Instruction.ChangeKey(account, replacement)));
+                return draft(
+                        draft,
+                        client.orders()
+                                .draft(
+                                        revoke
+                                                ? new Instruction.Revoke(account, replacement)
+                                                : new Instruction.ChangeKey(account, replacement)));
             }
             if (revoke) {
                 return bar(

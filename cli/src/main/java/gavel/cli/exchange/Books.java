@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.crypto.sign.VerifyingKey;
 import gavel.cli.AuctionOption;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -11,6 +10,7 @@ import gavel.client.Futures;
 import gavel.client.Reader;
 import gavel.client.read.LotRows;
 import gavel.client.read.WholeDay;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Money;
 import gavel.protocol.api.AuctionInfo;
 import gavel.protocol.api.Balance;
@@ -79,7 +79,11 @@ final class Books {
                             .formatted(
                                     Words.count(balances.size(), "account"),
                                     Words.sum(balances.stream().map(Balance::free)),
-                                    seesDeposits ? " free and " + Words.sum(balances.stream().map(Balance::held)) + " held" : ""));
+                                    seesDeposits
+                                            ? " free and "
+                                                    + Words.sum(
+                                                            balances.stream().map(Balance::held)) + " held"
+                                            : ""));
             List<String> overdrawn = balances.stream()
                     .filter(Balance::overdrawn)
                     .map(Balance::account)

@@ -41,9 +41,14 @@ final class DraftCommands {
     private static String words(Draft draft) {
         return switch (draft.content() instanceof Order.After after ? after.instruction() : null) {
             case Instruction.PayOut(String reference, var rows) ->
-                rows.stream().map(row -> "  " + row.account() + " " + row.amount() + "\n").collect(Collectors.joining())
+                rows.stream()
+                                .map(row -> "  " + row.account() + " " + row.amount() + "\n")
+                                .collect(Collectors.joining())
                         + "Pay out %s in %s, as %s."
-                                .formatted(Words.sum(rows.stream().map(Instruction.Transfer::amount)), Words.count(rows.size(), "row"), reference);
+                                .formatted(
+                                        Words.sum(rows.stream().map(Instruction.Transfer::amount)),
+                                        Words.count(rows.size(), "row"),
+                                        reference);
             case Instruction.ChangeKey(String account, VerifyingKey key) ->
                 "Give %s the key %s in later auctions.".formatted(account, key);
             case Instruction.Revoke(String account, VerifyingKey key) ->
@@ -53,7 +58,8 @@ final class DraftCommands {
             case Instruction.RevokeKey(String name) -> "Revoke the exchange's key " + name + ".";
             case Instruction.SetRoot(var root) ->
                 root.keys().stream().map(key -> "  " + key + "\n").collect(Collectors.joining())
-                        + "Replace the root by any %d of these %d keys.".formatted(root.threshold(), root.keys().size());
+                        + "Replace the root by any %d of these %d keys."
+                                .formatted(root.threshold(), root.keys().size());
             case Instruction.TwoSignatures(boolean needed) ->
                 "Ask for %s on a payout or a trader's new key.".formatted(needed ? "two signatures" : "one signature");
             case Instruction.HandOver(var roster, var key) ->
@@ -109,7 +115,10 @@ final class DraftCommands {
             description = "Give a signed draft to the validators. It needs no key, and cannot act twice.",
             footer = "  gavel exchange send payouts.order")
     static final class Send extends UrgentAction {
-        @Parameters(paramLabel = "FILE", arity = "1..*", description = "The draft, or copies of it that were signed apart.")
+        @Parameters(
+                paramLabel = "FILE",
+                arity = "1..*",
+                description = "The draft, or copies of it that were signed apart.")
         private List<Path> files;
 
         @Override
@@ -120,31 +129,42 @@ final class DraftCommands {
                             client.cluster(),
                             client.orders().sendUrgently(order),
                             holders -> "no quorum has logged the order yet. It is held by %d of %d validators."
-                                    .formatted(holders.holding(), client.cluster().size()))
+                                    .formatted(
+                                            holders.holding(), client.cluster().size()))
                     : outcome(() -> client.orders().send(order));
             if (outcome.isRefused(Refusal.TOO_OLD)) {
-                note("A draft lapses once another order about the same thing is logged. If it is still meant, draft it anew.");
+                note(
+                        "A draft lapses once another order about the same thing is logged. If it is still meant, draft it anew.");
             }
             if (outcome instanceof Outcome.Crossed) {
                 throw new Failure(
                         Exit.FAILED,
                         "another revocation was logged since this one was drafted, so all of the account's keys are revoked. Draft it anew");
             }
-            Exit exit = report(changed(outcome), "It is in the log." + next(order.instruction()), "Nothing changed: an earlier order had done this." + next(order.instruction()));
-            return outcome instanceof Outcome.Barred barred && !barred.missed().isEmpty() ? missed(client, barred.missed()) : exit;
+            Exit exit = report(
+                    changed(outcome),
+                    "It is in the log." + next(order.instruction()),
+                    "Nothing changed: an earlier order had done this." + next(order.instruction()));
+            return outcome instanceof Outcome.Barred barred && !barred.missed().isEmpty()
+                    ? missed(client, barred.missed())
+                    : exit;
         }
 
         private Draft joined(Cluster cluster) {
             Draft all = read(files.getFirst());
             for (Path file : files.subList(1, files.size())) {
                 Draft copy = read(file);
-                if (!copy.cluster().equals(all.cluster()) || copy.issuedNs() != all.issuedNs() || !all.with(copy.approvals()).verify()) {
-                    throw new IllegalArgumentException(file + " is not a copy of " + files.getFirst() + ": send one order at a time");
+                if (!copy.cluster().equals(all.cluster())
+                        || copy.issuedNs() != all.issuedNs()
+                        || !all.with(copy.approvals()).verify()) {
+                    throw new IllegalArgumentException(
+                            file + " is not a copy of " + files.getFirst() + ": send one order at a time");
                 }
                 all = all.with(copy.approvals());
             }
             if (!all.cluster().equals(cluster.id())) {
-                throw new IllegalArgumentException("it was drafted for cluster %s, and this is cluster %s".formatted(all.cluster(), cluster.id()));
+                throw new IllegalArgumentException(
+                        "it was drafted for cluster %s, and this is cluster %s".formatted(all.cluster(), cluster.id()));
             }
             if (all.approvals().isEmpty()) {
                 throw new IllegalArgumentException("nobody has signed it: see 'gavel exchange sign'");
@@ -154,7 +174,9 @@ final class DraftCommands {
 
         private static String next(Instruction instruction) {
             return switch (instruction) {
-                case Instruction.PayOut payOut -> " Send real money only for what 'gavel exchange payouts --reference %s' shows as paid.".formatted(payOut.reference());
+                case Instruction.PayOut payOut ->
+                    " Send real money only for what 'gavel exchange payouts --reference %s' shows as paid."
+                            .formatted(payOut.reference());
                 case Instruction.HandOver _ -> " Now give 'gavel exchange hand-over' again, without --draft.";
                 default -> "";
             };

@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import gavel.protocol.ledger.Draft;
 import gavel.cli.ClusterAction;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
@@ -9,6 +8,7 @@ import gavel.client.ClusterException;
 import gavel.client.Futures;
 import gavel.crypto.sign.SigningKey;
 import gavel.protocol.file.KeyFile;
+import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import java.nio.file.Path;
@@ -45,7 +45,9 @@ abstract class ExchangeAction extends ClusterAction {
 
     /** The same, unless it is only to be drafted. */
     final Exit order(Client client, DraftOption draft, Instruction instruction, String done, String repeated) {
-        return draft.isGiven() ? draft(draft, client.orders().draft(instruction)) : order(client, instruction, done, repeated);
+        return draft.isGiven()
+                ? draft(draft, client.orders().draft(instruction))
+                : order(client, instruction, done, repeated);
     }
 
     final Exit draft(DraftOption option, CompletableFuture<Draft> drafted) {
@@ -53,7 +55,8 @@ abstract class ExchangeAction extends ClusterAction {
         return report(
                 false,
                 "",
-                "Nothing is ordered yet. Have %s signed with 'gavel exchange sign', and then give it to 'gavel exchange send'.".formatted(file));
+                "Nothing is ordered yet. Have %s signed with 'gavel exchange sign', and then give it to 'gavel exchange send'."
+                        .formatted(file));
     }
 
     final Exit report(boolean changed, String done, String repeated) {

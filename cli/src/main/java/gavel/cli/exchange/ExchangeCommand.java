@@ -49,7 +49,8 @@ import picocli.CommandLine.Parameters;
 public final class ExchangeCommand {
     @Command(
             name = "create-key",
-            description = "Make a key on this machine, and print its public key for the roster, 'grant-key' or 'set-root'.",
+            description =
+                    "Make a key on this machine, and print its public key for the roster, 'grant-key' or 'set-root'.",
             footer = "  gavel exchange create-key exchange.key")
     static final class CreateKey extends Action {
         record Made(VerifyingKey key, Path file) {}

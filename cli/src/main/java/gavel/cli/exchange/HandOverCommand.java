@@ -1,6 +1,5 @@
 package gavel.cli.exchange;
 
-import picocli.CommandLine.Mixin;
 import gavel.cli.Exit;
 import gavel.cli.Failure;
 import gavel.client.Client;
@@ -14,6 +13,7 @@ import gavel.wire.Digest;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -46,7 +46,8 @@ final class HandOverCommand extends ExchangeAction {
     protected Exit run(Client old) throws Exception {
         Cluster next = ClusterFile.read(nextFile);
         try (Network network = new Network(next)) {
-            Handover handover = new Handover(old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile));
+            Handover handover =
+                    new Handover(old, key(), network.client(), nextKeyFile == null ? key() : KeyFile.read(nextKeyFile));
             if (draft.isGiven()) {
                 return draft(draft, handover.draft());
             }

@@ -46,9 +46,12 @@ final class KeyOrders {
             requireCurrent(Futures.await(client.reader().despite(doubt()).successor()));
             List<Line> lines = new ArrayList<>();
             keys.root().keys().forEach(key -> lines.add(new Line("", "root", "working", key)));
-            keys.grants().forEach(it -> lines.add(new Line(it.name(), roles(it.roles()), it.revoked() ? "revoked" : "working", it.key())));
+            keys.grants()
+                    .forEach(it -> lines.add(
+                            new Line(it.name(), roles(it.roles()), it.revoked() ? "revoked" : "working", it.key())));
             keys.formerRoots().stream()
-                    .filter(key -> !keys.root().keys().contains(key) && keys.grant(key).isEmpty())
+                    .filter(key ->
+                            !keys.root().keys().contains(key) && keys.grant(key).isEmpty())
                     .forEachOrdered(key -> lines.add(new Line("", "root", "replaced", key)));
             table.print(
                     this,
@@ -60,23 +63,39 @@ final class KeyOrders {
                             .column("key", Line::key),
                     lines,
                     "The root needs %d of its %d keys. A payout or a trader's new key needs %s."
-                            .formatted(keys.root().threshold(), keys.root().keys().size(), keys.twoSignatures() ? "two signatures" : "one signature"));
+                            .formatted(
+                                    keys.root().threshold(),
+                                    keys.root().keys().size(),
+                                    keys.twoSignatures() ? "two signatures" : "one signature"));
             return Exit.OK;
         }
     }
 
     @Command(
             name = "grant-key",
-            description = "For the root: let a key give the orders of some roles. Every granted key can read what is settled.",
-            footer = "  gavel exchange grant-key billing 3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29 --role read")
+            description =
+                    "For the root: let a key give the orders of some roles. Every granted key can read what is settled.",
+            footer =
+                    "  gavel exchange grant-key billing 3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29 --role read")
     static final class Grant extends ExchangeAction {
-        @Parameters(index = "0", paramLabel = "NAME", description = "Your name for it, which is public and is never used again.")
+        @Parameters(
+                index = "0",
+                paramLabel = "NAME",
+                description = "Your name for it, which is public and is never used again.")
         private String name;
 
-        @Parameters(index = "1", paramLabel = "KEY", description = "The public key, which 'gavel exchange create-key' printed.")
+        @Parameters(
+                index = "1",
+                paramLabel = "KEY",
+                description = "The public key, which 'gavel exchange create-key' printed.")
         private String granted;
 
-        @Option(names = "--role", required = true, split = ",", paramLabel = "ROLE", description = "market, accounts, money or read.")
+        @Option(
+                names = "--role",
+                required = true,
+                split = ",",
+                paramLabel = "ROLE",
+                description = "market, accounts, money or read.")
         private List<Role> roles;
 
         @Mixin
@@ -120,9 +139,14 @@ final class KeyOrders {
                     client.cluster(),
                     client.exchange(key()).revokeKey(name),
                     holders -> "no quorum has logged the order yet. "
-                            + prospects(client.cluster(), holders, "the key will be revoked ahead of its orders", "Its orders may be logged first"));
+                            + prospects(
+                                    client.cluster(),
+                                    holders,
+                                    "the key will be revoked ahead of its orders",
+                                    "Its orders may be logged first"));
             // A key that has ended itself cannot sign the repeat.
-            boolean repeated = outcome.isRefused(Refusal.NOT_PERMITTED) && grant(client).filter(ExchangeKeys.Grant::revoked).isPresent();
+            boolean repeated = outcome.isRefused(Refusal.NOT_PERMITTED)
+                    && grant(client).filter(ExchangeKeys.Grant::revoked).isPresent();
             return report(
                     !repeated && changed(outcome),
                     name + " is revoked. The orders that it had logged by now stand.",
@@ -145,7 +169,11 @@ final class KeyOrders {
         @Parameters(paramLabel = "KEY", arity = "1..*", description = "Its public keys.")
         private List<String> keys;
 
-        @Option(names = "--threshold", required = true, paramLabel = "K", description = "How many of them must sign an order.")
+        @Option(
+                names = "--threshold",
+                required = true,
+                paramLabel = "K",
+                description = "How many of them must sign an order.")
         private int threshold;
 
         @Mixin
@@ -153,7 +181,8 @@ final class KeyOrders {
 
         @Override
         protected Exit run(Client client) {
-            ExchangeKeys.Root root = new ExchangeKeys.Root(threshold, keys.stream().map(Imports::key).toList());
+            ExchangeKeys.Root root = new ExchangeKeys.Root(
+                    threshold, keys.stream().map(Imports::key).toList());
             if (!draft.isGiven()) {
                 throw new IllegalArgumentException("give --draft FILE, since the new keys must sign too");
             }
@@ -179,8 +208,14 @@ final class KeyOrders {
 
         @Override
         protected Exit run(Client client) {
-            String needs = "A payout or a trader's new key needs " + (need == Need.ON ? "two signatures" : "one signature");
-            return order(client, draft, new Instruction.TwoSignatures(need == Need.ON), needs + " from now on.", needs + ", as before.");
+            String needs =
+                    "A payout or a trader's new key needs " + (need == Need.ON ? "two signatures" : "one signature");
+            return order(
+                    client,
+                    draft,
+                    new Instruction.TwoSignatures(need == Need.ON),
+                    needs + " from now on.",
+                    needs + ", as before.");
         }
     }
 }

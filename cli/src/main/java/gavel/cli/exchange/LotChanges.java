@@ -22,7 +22,7 @@ final class LotChanges {
 
     private final Map<String, Integer> offeredMw = new HashMap<>();
 
-    /** @param listings those of one name, oldest first. The last that had a lot decides */
+    /** Follows the listings of one name, oldest first. The last that had a lot decides. */
     LotChanges(Reader reader, List<AuctionInfo> listings) {
         listings.reversed().stream().takeWhile(auction -> auction.stage() != Stage.SETTLED).toList().reversed().stream()
                 .dropWhile(auction ->

@@ -23,16 +23,21 @@ class HandoverWithRootTest {
     void theNextRostersKeySignsOnlyTheInheritance(@TempDir Path folder) throws Exception {
         try (Administrator admin = new Administrator(folder)) {
             Map<String, String> keys = Stream.of("first", "next", "x", "y", "money")
-                    .collect(Collectors.toMap(name -> name, name -> admin.ok("exchange create-key @" + name + ".key").strip()));
+                    .collect(Collectors.toMap(
+                            name -> name,
+                            name -> admin.ok("exchange create-key @" + name + ".key")
+                                    .strip()));
             MEMBERS.forEach(name -> admin.init(1, name, 1, ""));
             admin.holdCeremony(1, MEMBERS, "--threshold 2 --name grid --exchange " + keys.get("first"));
             MEMBERS.forEach(name -> admin.init(2, name, 1, ""));
-            admin.accept(admin.holdCeremony(2, MEMBERS, "--threshold 2 --after @1/a/cluster.json --exchange " + keys.get("next")));
+            admin.accept(admin.holdCeremony(
+                    2, MEMBERS, "--threshold 2 --after @1/a/cluster.json --exchange " + keys.get("next")));
             admin.start("1/a/validator-0.json", "1/b/validator-0.json", "2/a/validator-0.json", "2/b/validator-0.json");
             Files.writeString(folder.resolve("anna.csv"), admin.ok("account create anna --dir @anna"));
             admin.ok("exchange enrol @anna.csv --key @first.key" + OLD);
             admin.ok("exchange grant-key money " + keys.get("money") + " --role money --key @first.key" + OLD);
-            admin.ok("exchange set-root %s %s --threshold 2 --draft @root.order".formatted(keys.get("x"), keys.get("y")) + OLD);
+            admin.ok("exchange set-root %s %s --threshold 2 --draft @root.order".formatted(keys.get("x"), keys.get("y"))
+                    + OLD);
             send(admin, "root", "first", "x", "y");
 
             assertThat(admin.gavel(HAND_OVER).text()).contains("--next-key");
@@ -47,7 +52,8 @@ class HandoverWithRootTest {
             assertThat(admin.gavel(credit + " --key @next.key").text()).contains("replaced");
             assertThat(admin.ok(credit + " --key @money.key")).contains("Credited");
             assertThat(admin.ok("exchange keys" + OLD)).contains("2 of its 2 keys", keys.get("x"), keys.get("next"));
-            assertThat(admin.ok("audit handover --key @money.key --chain @1.json --next-chain @2.json" + OLD)).contains("1 HandOver", "PASSED");
+            assertThat(admin.ok("audit handover --key @money.key --chain @1.json --next-chain @2.json" + OLD))
+                    .contains("1 HandOver", "PASSED");
         }
     }
 

@@ -82,7 +82,8 @@ public record Audit(
             Basis basis) {}
 
     /** The lots that were cleared with amended MW, and the curtailments that the export has. */
-    public record CapacityChanges(int amendedLots, List<SignedOrder> curtailments, int curtailedLots, String refunded) {}
+    public record CapacityChanges(
+            int amendedLots, List<SignedOrder> curtailments, int curtailedLots, String refunded) {}
 
     /** With no earlier audit, so only a cluster's first auction can pass. */
     public static Audit of(Cluster cluster, Export export, Progress progress) {
@@ -108,7 +109,8 @@ public record Audit(
         boolean sound = found.isEmpty() && totals.isPresent();
         Optional<AuditChain.Link> link =
                 ancestry.filter(_ -> sound && gaps.isEmpty()).map(proved -> proved.link(name));
-        List<SignedOrder> orders = settled.map(day -> day.stretch().orders(cluster)).orElse(List.of());
+        List<SignedOrder> orders =
+                settled.map(day -> day.stretch().orders(cluster)).orElse(List.of());
         Verdict verdict = Verdict.of(sound, link);
         return new Audit(manifest.auction(), name, verdict, link.isPresent(), totals, orders, found, gaps, link);
     }

@@ -35,7 +35,8 @@ final class Curtailments {
         if (export.has(Export.CURTAILMENTS)) {
             findings.attempt(() -> export.read(Export.CURTAILMENTS))
                     .orElse(List.of())
-                    .forEach(block -> findings.attempt(() -> orders.add(order(block))).ifPresent(_ -> blocks.add(block)));
+                    .forEach(block ->
+                            findings.attempt(() -> orders.add(order(block))).ifPresent(_ -> blocks.add(block)));
         }
         orders.forEach(order ->
                 order.lots().forEach(level -> wonMw.put(lot(level.lot()).name(), new HashMap<>())));
@@ -78,7 +79,10 @@ final class Curtailments {
                                     euros.signum() > 0 ? "little" : "much"))));
         }
         return new Audit.CapacityChanges(
-                day.auction().capacity().amended().size(), SignedOrder.in(blocks, day.cluster(), day.stretch().ledger().exchangeKeys()), cutToMw.size(), refunded.toPlainString());
+                day.auction().capacity().amended().size(),
+                SignedOrder.in(blocks, day.cluster(), day.stretch().ledger().exchangeKeys()),
+                cutToMw.size(),
+                refunded.toPlainString());
     }
 
     /** What an account pays for its award once the lot is cut to these MW. */

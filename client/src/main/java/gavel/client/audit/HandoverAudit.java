@@ -44,13 +44,13 @@ public record HandoverAudit(
         LogReader log = new LogReader(old.auditReader(), credential);
         Findings findings = new Findings();
         Optional<Stretch> stretch = findings.attempt(() -> {
-                    long base = LogReader.snapshot(log.pages(last)).ended().stream()
-                            .filter(ended -> ended.cancelled().isEmpty())
-                            .max(Comparator.comparingLong(Ended::endedAt))
-                            .map(Ended::base)
-                            .orElse(0L);
-                    return replay(old.cluster(), log.extend(log.startAt(base), last.height(), progress), last);
-                });
+            long base = LogReader.snapshot(log.pages(last)).ended().stream()
+                    .filter(ended -> ended.cancelled().isEmpty())
+                    .max(Comparator.comparingLong(Ended::endedAt))
+                    .map(Ended::base)
+                    .orElse(0L);
+            return replay(old.cluster(), log.extend(log.startAt(base), last.height(), progress), last);
+        });
         Optional<Ancestry> ancestry = stretch.map(it -> new Ancestry(it, chain, trusted, findings));
         List<Finding> found = findings.sorted();
         List<String> gaps = ancestry.map(Ancestry::gaps).orElse(List.of());

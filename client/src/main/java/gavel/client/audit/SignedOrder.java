@@ -13,10 +13,11 @@ import java.util.List;
  * @param kind the name of its instruction's class
  */
 public record SignedOrder(long height, long issuedNs, String kind, boolean refused, List<Signer> signers) {
-    /** @param name that of its grant, or else "root", or "unknown" for a key that the stretch does not know */
+    /** Its name is that of its grant, or else "root", or "unknown" for a key that the stretch does not know. */
     public record Signer(String name, VerifyingKey key) {
         public static Signer of(ExchangeKeys keys, VerifyingKey key) {
-            return new Signer(keys.grant(key).map(ExchangeKeys.Grant::name).orElse(keys.knows(key) ? "root" : "unknown"), key);
+            return new Signer(
+                    keys.grant(key).map(ExchangeKeys.Grant::name).orElse(keys.knows(key) ? "root" : "unknown"), key);
         }
 
         @Override
@@ -33,7 +34,9 @@ public record SignedOrder(long height, long issuedNs, String kind, boolean refus
                                 order.issuedNs(),
                                 order.instruction().getClass().getSimpleName(),
                                 block.commit().header().decision().orElseThrow().outcome() instanceof Outcome.Refused,
-                                order.keys(cluster).stream().map(key -> Signer.of(keys, key)).toList())))
+                                order.keys(cluster).stream()
+                                        .map(key -> Signer.of(keys, key))
+                                        .toList())))
                 .toList();
     }
 }

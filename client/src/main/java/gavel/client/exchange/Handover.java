@@ -1,6 +1,5 @@
 package gavel.client.exchange;
 
-import gavel.protocol.ledger.Draft;
 import gavel.client.Client;
 import gavel.client.ClusterException;
 import gavel.client.Credential;
@@ -13,6 +12,7 @@ import gavel.protocol.Edition;
 import gavel.protocol.api.Replies;
 import gavel.protocol.api.Urls;
 import gavel.protocol.ledger.CertifiedCheckpoint;
+import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;
@@ -34,11 +34,14 @@ public final class Handover {
     private final Client heir;
     private final Exchange heirsExchange;
 
-    /** @param oldKey the root, or any of the exchange's keys once the root has signed a {@link #draft}
- * @param heirsKey the one in the next cluster's roster */
+    /** Takes each cluster with its key.
+     *
+     * @param oldKey the root, or any of the exchange's keys once the root has signed a {@link #draft}
+     * @param heirsKey the one in the next cluster's roster */
     public Handover(Client old, SigningKey oldKey, Client heir, SigningKey heirsKey) {
         if (!heirsKey.verifyingKey().equals(heir.cluster().roster().exchange())) {
-            throw new IllegalArgumentException("this is not the exchange's key in the next cluster's file: give that one as --next-key");
+            throw new IllegalArgumentException(
+                    "this is not the exchange's key in the next cluster's file: give that one as --next-key");
         }
         this.old = old;
         this.oldKey = oldKey;
@@ -209,7 +212,9 @@ public final class Handover {
         // With the last page, an inherited root takes the place of the heir's key.
         CompletableFuture<Outcome> inherited = Futures.map(
                 bequeath(last, 0),
-                outcome -> outcome.isRefused(Refusal.NOT_PERMITTED) || outcome.isRefused(Refusal.TOO_FEW_OF_THE_ROOT) ? new Outcome.Repeated() : outcome);
+                outcome -> outcome.isRefused(Refusal.NOT_PERMITTED) || outcome.isRefused(Refusal.TOO_FEW_OF_THE_ROOT)
+                        ? new Outcome.Repeated()
+                        : outcome);
         return Futures.then(inherited, outcome -> Futures.map(spread(), _ -> outcome));
     }
 

@@ -31,7 +31,8 @@ final class OrderDesk {
     private static final int MAX_CHECKING = 32;
     private static final int MAX_CALLERS = 1024;
 
-    private record Callers(Order order, List<Consumer<OrderReply>> replies) {}
+    /** Two may have given one draft with other signatures, so each is answered for its own. */
+    private record Caller(Order order, Consumer<OrderReply> reply) {}
 
     private final Self self;
     private final Ledger ledger;
@@ -41,7 +42,7 @@ final class OrderDesk {
     private final Postponements postponements;
     private final IntSupplier entriesTaken;
     private final PeerJobs checking;
-    private final Map<Digest, Callers> waiting = new LinkedHashMap<>();
+    private final Map<Digest, List<Caller>> waiting = new LinkedHashMap<>();
 
     OrderDesk(
             Self self,
@@ -81,28 +82,27 @@ final class OrderDesk {
     /** Answers from the block itself, since the ledger forgets an order at once if it has the earliest date. */
     void onApplied(Commit commit) {
         commit.header().decision().ifPresent(decision -> {
-            Callers callers = waiting.remove(decision.order());
+            List<Caller> callers = waiting.remove(decision.order());
             if (callers != null) {
                 OrderReply decided = new OrderReply(decision.outcome(), Optional.of(commit));
-                self.store().afterSync(() -> callers.replies().forEach(reply -> reply.accept(decided)));
+                self.store()
+                        .afterSync(
+                                () -> callers.forEach(caller -> caller.reply().accept(decided)));
             }
         });
     }
 
     void onBlock() {
-        List<Callers> decided = waiting.values().stream()
-                .filter(callers -> !ledger.wants(callers.order()))
+        List<Caller> decided = waiting.values().stream()
+                .filter(callers -> callers.stream().anyMatch(caller -> !ledger.wants(caller.order())))
+                .flatMap(List::stream)
                 .toList();
-        for (Callers callers : decided) {
-            waiting.remove(callers.order().subject());
-            callers.replies().forEach(reply -> answer(callers.order(), reply));
-        }
+        decided.forEach(caller -> waiting.remove(caller.order().subject()));
+        decided.forEach(caller -> answer(caller.order(), caller.reply()));
     }
 
     private void checked(Order order, Optional<Integer> size, Consumer<OrderReply> reply) {
-        int callers = waiting.values().stream()
-                .mapToInt(each -> each.replies().size())
-                .sum();
+        int callers = waiting.values().stream().mapToInt(List::size).sum();
         Optional<Refusal> lacksRoom = size.flatMap(_ -> lackOfRoom(order));
         if (size.isEmpty()) {
             reply.accept(refusal(Refusal.BAD_SIGNATURE));
@@ -114,9 +114,7 @@ final class OrderDesk {
         } else if (lacksRoom.isPresent()) {
             reply.accept(refusal(lacksRoom.get()));
         } else if (callers < MAX_CALLERS && pool.add(order, size.get(), true)) {
-            waiting.computeIfAbsent(order.subject(), _ -> new Callers(order, new ArrayList<>()))
-                    .replies()
-                    .add(reply);
+            waiting.computeIfAbsent(order.subject(), _ -> new ArrayList<>()).add(new Caller(order, reply));
         } else {
             reply.accept(refusal(Refusal.BUSY));
         }
@@ -162,7 +160,7 @@ final class OrderDesk {
                         decided -> self.store()
                                 .afterSync(() -> reply.accept(
                                         new OrderReply(decided.outcome(), archive.commit(decided.height())))),
-                        () -> reply.accept(refusal(whyUnwanted(order))));
+                        () -> reply.accept(refusal(ledger.wants(order) ? Refusal.BUSY : whyUnwanted(order))));
     }
 
     /** A process that is behind the order's signer may lack the grant of its key. */

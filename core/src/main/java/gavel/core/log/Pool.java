@@ -124,7 +124,10 @@ final class Pool {
     /** Takes a verified command that the ledger wants, unless it is an order and there is no room. */
     boolean add(Command command, int bytes, boolean ours) {
         Digest subject = command.subject();
-        if (!waiting.containsKey(subject) && command instanceof Order order && !hasRoomForOrder(bytes) && !isFirstRevocation(order)) {
+        if (!waiting.containsKey(subject)
+                && command instanceof Order order
+                && !hasRoomForOrder(bytes)
+                && !isFirstRevocation(order)) {
             return false;
         }
         Waiting entry = waiting.computeIfAbsent(
@@ -358,7 +361,8 @@ final class Pool {
         return UrgentOrders.revokesKey(order)
                 && !mustWait(order)
                 && ledger.judge(order) instanceof Outcome.Applied
-                && due().noneMatch(entry -> entry.command instanceof Order other && other.instruction().equals(order.instruction()));
+                && due().noneMatch(entry -> entry.command instanceof Order other
+                        && other.instruction().equals(order.instruction()));
     }
 
     private boolean hasRoomForOrder(int bytes) {

@@ -1,11 +1,11 @@
 package gavel.core.log;
 
-import gavel.core.host.Self;
-import gavel.protocol.Cluster;
 import gavel.core.host.Host;
+import gavel.core.host.Self;
 import gavel.core.host.Store;
 import gavel.core.host.Table;
 import gavel.core.host.Timer;
+import gavel.protocol.Cluster;
 import gavel.protocol.ledger.Command;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
@@ -52,7 +52,10 @@ final class UrgentOrders {
 
     /** Holds a verified command if it is an urgent order that would take effect, and no repeat of one that is held. */
     void offer(Command command) {
-        if (command instanceof Order order && (stored.size() < MAX_HELD || revokesKey(order)) && takesEffect(order) && !covers(order)) {
+        if (command instanceof Order order
+                && (stored.size() < MAX_HELD || revokesKey(order))
+                && takesEffect(order)
+                && !covers(order)) {
             held.add(order);
             stored.add(order);
             STORED.put(store, order, order.subject());
@@ -77,7 +80,8 @@ final class UrgentOrders {
     Optional<Body> body() {
         return held.stream()
                 .filter(order -> !isOverdue(order))
-                .sorted(Comparator.comparing((Order order) -> !revokesKey(order)).thenComparingLong(Order::issuedNs))
+                .sorted(Comparator.comparing((Order order) -> !revokesKey(order))
+                        .thenComparingLong(Order::issuedNs))
                 .map(order -> new Body(List.of(order)))
                 .filter(body -> !precede(body))
                 .findFirst();
@@ -89,12 +93,15 @@ final class UrgentOrders {
 
     /** Whether a held order must come before this block. */
     boolean precede(Body body) {
-        return held.stream().filter(order -> !isBeingRevoked(order)).anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
+        return held.stream()
+                .filter(order -> !isBeingRevoked(order))
+                .anyMatch(order -> isOverdue(order) ? overtakes(body, order) : defeats(body, order));
     }
 
     /** Whether the order is postdated or overdue, or would overtake one that is overdue. That one may still be needed for other auctions. */
     boolean mustWait(Order order) {
-        return isPostdated(order) || isOverdue(order)
+        return isPostdated(order)
+                || isOverdue(order)
                 || held.stream().anyMatch(other -> isOverdue(other) && overtakes(new Body(List.of(order)), other));
     }
 
@@ -144,11 +151,15 @@ final class UrgentOrders {
     private boolean ends(Order revocation, Order other) {
         return revocation.instruction() instanceof Instruction.RevokeKey(String name)
                 && !revokesKey(other)
-                && ledger.exchangeKeys().named(name).filter(grant -> other.keys(cluster).contains(grant.key())).isPresent();
+                && ledger.exchangeKeys()
+                        .named(name)
+                        .filter(grant -> other.keys(cluster).contains(grant.key()))
+                        .isPresent();
     }
 
     private boolean isPostdated(Order order) {
-        return order.issuedNs() > host.wallNs() + Timer.ORDER_AHEAD.ns() && !ledger.exchangeKeys().isRoot(order.keys(cluster));
+        return order.issuedNs() > host.wallNs() + Timer.ORDER_AHEAD.ns()
+                && !ledger.exchangeKeys().isRoot(order.keys(cluster));
     }
 
     private boolean isOverdue(Order order) {

@@ -6,9 +6,9 @@ import static gavel.protocol.ledger.Role.MONEY;
 import static gavel.protocol.ledger.Role.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.ledger.Draft;
 import gavel.core.TestCluster;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
@@ -35,7 +35,8 @@ class ExchangeKeysTest {
     private Market market = new Market(TestCluster.of(3, 2, 1));
     private Ledger ledger = new Ledger(market.cluster);
     private final SigningKey first = market.keys.exchange();
-    private final SigningKey[] root = Stream.generate(() -> SigningKey.generate(random)).limit(3).toArray(SigningKey[]::new);
+    private final SigningKey[] root =
+            Stream.generate(() -> SigningKey.generate(random)).limit(3).toArray(SigningKey[]::new);
 
     @BeforeEach
     void enrol() {
@@ -45,7 +46,9 @@ class ExchangeKeysTest {
 
     @Test
     void aKeyGivesJustTheOrdersOfItsRoles() {
-        List<SigningKey> keys = Stream.of(MARKET, ACCOUNTS, MONEY, READ).map(role -> grant(role.toString(), role)).toList();
+        List<SigningKey> keys = Stream.of(MARKET, ACCOUNTS, MONEY, READ)
+                .map(role -> grant(role.toString(), role))
+                .toList();
         List<Instruction> orders = List.of(
                 market.list("day"),
                 new Instruction.Suspend("alice", true),
@@ -54,9 +57,13 @@ class ExchangeKeysTest {
                 new Instruction.TwoSignatures(false),
                 Instruction.HandOver.to(market.next(1).cluster));
         assertThat(keys)
-                .map(key -> orders.stream().filter(order -> ledger.wants(signed(order, key))).toList())
+                .map(key -> orders.stream()
+                        .filter(order -> ledger.wants(signed(order, key)))
+                        .toList())
                 .containsExactly(orders.subList(0, 1), orders.subList(1, 2), orders.subList(2, 3), List.of());
-        assertThat(keys).map(key -> ledger.exchangeKeys().seesDeposits(key.verifyingKey())).containsExactly(false, true, true, false);
+        assertThat(keys)
+                .map(key -> ledger.exchangeKeys().seesDeposits(key.verifyingKey()))
+                .containsExactly(false, true, true, false);
         assertThat(orders).allMatch(order -> ledger.wants(signed(order, first)));
     }
 
@@ -83,13 +90,24 @@ class ExchangeKeysTest {
         Order.Signers own = once.signers().orElseThrow();
         var again = List.of(new Draft.Approval(anna.verifyingKey(), once.signature()));
         Order twice = new Order(
-                once.issuedNs(), Optional.of(new Order.Signers(own.content(), own.last(), again)), once.content(), once.signature());
+                once.issuedNs(),
+                Optional.of(new Order.Signers(own.content(), own.last(), again)),
+                once.content(),
+                once.signature());
         Instruction newKey = new Instruction.ChangeKey("alice", Market.key(2));
-        assertThat(List.of(once, twice, signed(PAY, first), signed(PAY, anna, reader), signed(newKey, anna, boris),
+        assertThat(List.of(
+                        once,
+                        twice,
+                        signed(PAY, first),
+                        signed(PAY, anna, reader),
+                        signed(newKey, anna, boris),
                         signed(new Instruction.Revoke("alice", Market.key(2)), anna)))
                 .map(ledger::objection)
                 .containsOnly(Optional.of(Refusal.SECOND_SIGNATURE));
-        assertThat(List.of(give(PAY, anna, boris), give(newKey, anna, first), give(Market.credit("more", "alice", 1), boris)))
+        assertThat(List.of(
+                        give(PAY, anna, boris),
+                        give(newKey, anna, first),
+                        give(Market.credit("more", "alice", 1), boris)))
                 .containsOnly(APPLIED);
     }
 
@@ -100,7 +118,8 @@ class ExchangeKeysTest {
         replaceRoot();
         assertThat(ledger.objection(signed(PAY, first))).contains(Refusal.NOT_PERMITTED);
         assertThat(ledger.objection(signed(PAY, root[0], first))).contains(Refusal.TOO_FEW_OF_THE_ROOT);
-        assertThat(List.of(first, root[0])).noneMatch(key -> ledger.exchangeKeys().mayRead(key.verifyingKey()));
+        assertThat(List.of(first, root[0]))
+                .noneMatch(key -> ledger.exchangeKeys().mayRead(key.verifyingKey()));
         assertThat(give(new Instruction.GrantKey("old", first.verifyingKey(), List.of(READ)), root[0], root[2]))
                 .isEqualTo(new Outcome.Refused(Refusal.KEY_GRANTED_BEFORE, "old"));
     }
@@ -111,24 +130,31 @@ class ExchangeKeysTest {
         Draft draft = market.draft(Long.MAX_VALUE, new Instruction.TwoSignatures(true));
         ledger.apply(List.of(draft.signedBy(root[0]).signedBy(root[1]).order()));
         give(new Instruction.TwoSignatures(false), root[0], root[1]);
-        assertThat(ledger.wants(draft.signedBy(root[2]).signedBy(root[0]).order())).isFalse();
+        assertThat(ledger.wants(draft.signedBy(root[2]).signedBy(root[0]).order()))
+                .isFalse();
     }
 
     @Test
     void noByteOfASignedOrderCanBeChanged() {
         Order order = signed(PAY, grant("anna", MONEY), grant("boris", MONEY));
         byte[] bytes = Wire.encode(order);
-        assertThat(order.verify(market.cluster) && Order.isSigned(market.cluster, ledger.exchangeKeys(), bytes)).isTrue();
-        assertThat(Order.isSigned(market.cluster, ExchangeKeys.of(market.cluster.roster()), bytes)).isFalse();
+        assertThat(order.verify(market.cluster) && Order.isSigned(market.cluster, ledger.exchangeKeys(), bytes))
+                .isTrue();
+        assertThat(Order.isSigned(market.cluster, ExchangeKeys.of(market.cluster.roster()), bytes))
+                .isFalse();
         for (int at = 0; at < bytes.length; at++) {
             byte[] changed = bytes.clone();
             changed[at] ^= 1;
-            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), changed) && Wire.decode(Order.class, changed).verify(market.cluster))
+            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), changed)
+                            && Wire.decode(Order.class, changed).verify(market.cluster))
                     .as("byte %d", at)
                     .isFalse();
-            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), Arrays.copyOf(bytes, at))).isFalse();
+            assertThat(Order.isSigned(market.cluster, ledger.exchangeKeys(), Arrays.copyOf(bytes, at)))
+                    .isFalse();
         }
-        assertThat(new Order(order.issuedNs(), order.signers(), new Order.After(9, PAY), order.signature()).verify(market.cluster)).isFalse();
+        assertThat(new Order(order.issuedNs(), order.signers(), new Order.After(9, PAY), order.signature())
+                        .verify(market.cluster))
+                .isFalse();
     }
 
     @Test
@@ -153,7 +179,8 @@ class ExchangeKeysTest {
     void aKeyCanEndItselfButNoOtherAndNeverReturns() {
         SigningKey reader = grant("reader", READ);
         SigningKey other = grant("other", MARKET, ACCOUNTS, MONEY);
-        assertThat(ledger.wants(signed(new Instruction.RevokeKey("reader"), other))).isFalse();
+        assertThat(ledger.wants(signed(new Instruction.RevokeKey("reader"), other)))
+                .isFalse();
         assertThat(give(new Instruction.RevokeKey("reader"), reader)).isEqualTo(APPLIED);
         assertThat(List.of(
                         give(new Instruction.GrantKey("reader", reader.verifyingKey(), List.of(READ)), first),
@@ -180,12 +207,15 @@ class ExchangeKeysTest {
         market = next;
         ledger = new Ledger(next.cluster);
         assertThat(give(inherit, first)).isEqualTo(APPLIED);
-        assertThat(List.of(signed(Market.credit("more", "alice", 1), first), signed(PAY, anna, gone))).noneMatch(ledger::wants);
-        assertThat(List.of(give(PAY, anna, boris), give(new Instruction.RevokeKey("anna"), root[1], root[2]))).containsOnly(APPLIED);
+        assertThat(List.of(signed(Market.credit("more", "alice", 1), first), signed(PAY, anna, gone)))
+                .noneMatch(ledger::wants);
+        assertThat(List.of(give(PAY, anna, boris), give(new Instruction.RevokeKey("anna"), root[1], root[2])))
+                .containsOnly(APPLIED);
     }
 
     private Instruction setRoot() {
-        return new Instruction.SetRoot(new ExchangeKeys.Root(2, Stream.of(root).map(SigningKey::verifyingKey).toList()));
+        return new Instruction.SetRoot(new ExchangeKeys.Root(
+                2, Stream.of(root).map(SigningKey::verifyingKey).toList()));
     }
 
     private void replaceRoot() {
@@ -194,7 +224,8 @@ class ExchangeKeysTest {
 
     private SigningKey grant(String name, Role... roles) {
         SigningKey key = SigningKey.generate(random);
-        assertThat(give(new Instruction.GrantKey(name, key.verifyingKey(), List.of(roles)), first)).isEqualTo(APPLIED);
+        assertThat(give(new Instruction.GrantKey(name, key.verifyingKey(), List.of(roles)), first))
+                .isEqualTo(APPLIED);
         return key;
     }
 

@@ -1,9 +1,8 @@
 package gavel.core.log;
 
-import gavel.crypto.sign.SigningKey;
-import gavel.protocol.ledger.Draft;
 import gavel.core.TestCluster;
 import gavel.crypto.group.Scalar;
+import gavel.crypto.sign.SigningKey;
 import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
 import gavel.protocol.Listing;
@@ -17,6 +16,7 @@ import gavel.protocol.lane.Rank;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Checkpoint;
 import gavel.protocol.ledger.Command;
+import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;

@@ -26,7 +26,8 @@ class PoolTest {
         Ledger ledger = new Ledger(market.cluster);
         ledger.apply(List.of(market.order(market.list("day"))));
         List<Command> added = new ArrayList<>();
-        Pool pool = new Pool(ALL.self(1, host), ledger, new UrgentOrders(ALL.self(1, host), ledger), () -> 1, added::add);
+        Pool pool =
+                new Pool(ALL.self(1, host), ledger, new UrgentOrders(ALL.self(1, host), ledger), () -> 1, added::add);
         Command sound = market.blind("day", 2, 1);
         Command anothers = market.blind("day", 3, 2);
         Command unsound = new Command.PublishProvedBlind(ProvedBlind.sign(
@@ -51,7 +52,8 @@ class PoolTest {
         ManualHost host = new ManualHost();
         List<Command> added = new ArrayList<>();
         Ledger ledger = new Ledger(market.cluster);
-        Pool pool = new Pool(ALL.self(1, host), ledger, new UrgentOrders(ALL.self(1, host), ledger), () -> 1, added::add);
+        Pool pool =
+                new Pool(ALL.self(1, host), ledger, new UrgentOrders(ALL.self(1, host), ledger), () -> 1, added::add);
         List<Instruction.Transfer> rows = IntStream.range(0, Instruction.MAX_ROWS)
                 .mapToObj(row -> new Instruction.Transfer("%064d".formatted(row), new Money(1)))
                 .toList();

@@ -6,6 +6,7 @@ import gavel.core.LogNet;
 import gavel.core.TestCluster;
 import gavel.core.message.LogMessage;
 import gavel.crypto.sign.SigningKey;
+import gavel.protocol.ledger.Draft;
 import gavel.protocol.ledger.Instruction;
 import gavel.protocol.ledger.Ledger;
 import gavel.protocol.ledger.Order;
@@ -14,6 +15,7 @@ import gavel.protocol.ledger.Refusal;
 import gavel.protocol.ledger.Role;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.market.Capacity;
+import gavel.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +34,8 @@ class StolenKeyTest {
 
     @BeforeEach
     void grantAndList() {
-        net.log(1).submit(market.order(new Instruction.GrantKey("stolen", stolen.verifyingKey(), List.of(Role.MARKET))));
+        net.log(1)
+                .submit(market.order(new Instruction.GrantKey("stolen", stolen.verifyingKey(), List.of(Role.MARKET))));
         net.msUntilHeight(1);
         net.log(1).submit(market.order(market.listMegawatts("day", 1_000_000)));
         net.msUntilHeight(HEIGHT);
@@ -46,7 +49,8 @@ class StolenKeyTest {
         assertThat(hold(revocation(), 3, 4, 2)).hasSize(3);
         net.start(5, 6, 7);
         net.logs().forEach(log -> log.submit(market.close("day", 0)));
-        net.msUntil(() -> ledger().auction(market.id("day")).orElseThrow().cut(0).isPresent());
+        net.msUntil(
+                () -> ledger().auction(market.id("day")).orElseThrow().cut(0).isPresent());
         assertThat(ledger().exchangeKeys().mayRead(stolen.verifyingKey())).isFalse();
         assertThat(ledger().auction(market.id("day")).orElseThrow().capacity()).isEqualTo(Capacity.AS_LISTED);
     }
@@ -65,7 +69,10 @@ class StolenKeyTest {
     @Test
     void aPostdatedOrderGetsNoVoteAndHoldsUpNoCut() {
         Order cancel = Order.sign(
-                market.cluster, stolen, FAR_NS, new Order.After(HEIGHT, new Instruction.Cancel(market.id("day"), "Theft")));
+                market.cluster,
+                stolen,
+                FAR_NS,
+                new Order.After(HEIGHT, new Instruction.Cancel(market.id("day"), "Theft")));
         assertThat(hold(cancel, 1, 2, 3, 4, 5, 6, 7)).containsOnly(false);
         net.runMs(2_000);
         net.logs().forEach(log -> log.submit(market.close("day", 0)));
@@ -87,6 +94,24 @@ class StolenKeyTest {
         assertThat(List.of(reply(own), reply(own))).containsOnly(List.of(new Outcome.Applied()));
     }
 
+    @Test
+    void aDraftThatLosesOneSetOfSignaturesIsNotRefusedUnderAnother() {
+        IntStream.of(5, 6, 7).forEach(validator -> net.kill(validator, 0));
+        net.runMs(3_000);
+        hold(revocation(), 1, 2, 3, 4);
+        Draft draft = market.draft(HEIGHT, new Instruction.Drop(Digest.ZERO));
+        List<Outcome> said = new ArrayList<>();
+        for (SigningKey key : List.of(stolen, market.keys.exchange())) {
+            net.log(2).order(draft.signedBy(key).order(), reply -> said.add(reply.outcome()));
+            net.runMs(100);
+        }
+        net.start(5, 6, 7);
+        net.msUntil(() -> said.size() == 2);
+        assertThat(said)
+                .containsExactly(new Outcome.Refused(Refusal.NOT_PERMITTED, ""), new Outcome.Refused(Refusal.BUSY, ""));
+        assertThat(reply(draft.signedBy(market.keys.exchange()).order())).containsExactly(new Outcome.Applied());
+    }
+
     private Ledger ledger() {
         return net.log(2).ledger();
     }
@@ -96,7 +121,8 @@ class StolenKeyTest {
     }
 
     private Order amend(int mw) {
-        return market.signed(HEIGHT, new Instruction.Amend(market.id("day"), List.of(new Capacity.Level(0, mw))), stolen);
+        return market.signed(
+                HEIGHT, new Instruction.Amend(market.id("day"), List.of(new Capacity.Level(0, mw))), stolen);
     }
 
     private List<Outcome> reply(Order order) {

@@ -138,7 +138,9 @@ final class Access {
     private void asCurrentExchange(Request request, Pass pass, Runnable step) {
         withLedger(request, () -> {
             if (!isExchange(pass)) {
-                throw new Problem(Problem.Kind.FORBIDDEN, "only the exchange may read this, with a key that is not revoked or replaced");
+                throw new Problem(
+                        Problem.Kind.FORBIDDEN,
+                        "only the exchange may read this, with a key that is not revoked or replaced");
             }
             step.run();
         });

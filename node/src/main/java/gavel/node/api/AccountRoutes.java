@@ -1,7 +1,7 @@
 package gavel.node.api;
 
-import gavel.protocol.api.Balance;
 import gavel.protocol.Money;
+import gavel.protocol.api.Balance;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Replies;
 import java.util.Arrays;
@@ -44,7 +44,9 @@ final class AccountRoutes {
                     return new Replies.Balances(
                             Arrays.stream(numbers)
                                     .limit(Limits.ACCOUNTS_PER_PAGE)
-                                    .mapToObj(number -> seesDeposits ? AccountViews.balance(backend.validator(), number) : Balance.of(backend.ledger().account(number), Money.ZERO))
+                                    .mapToObj(number -> seesDeposits
+                                            ? AccountViews.balance(backend.validator(), number)
+                                            : Balance.of(backend.ledger().account(number), Money.ZERO))
                                     .toList(),
                             Arrays.stream(numbers)
                                     .skip(Limits.ACCOUNTS_PER_PAGE)

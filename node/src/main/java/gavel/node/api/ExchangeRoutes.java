@@ -29,7 +29,8 @@ final class ExchangeRoutes {
     void hold(Request request) {
         urgent.read(request, body -> {
             Order order = Optional.of(body)
-                    .filter(bytes -> Order.isSigned(backend.cluster(), backend.ledger().exchangeKeys(), bytes))
+                    .filter(bytes ->
+                            Order.isSigned(backend.cluster(), backend.ledger().exchangeKeys(), bytes))
                     .map(OrderRoute::decodeCurrent)
                     .filter(signed -> signed.instruction().isUrgent())
                     .orElseThrow(() -> new Problem(
@@ -57,7 +58,8 @@ final class ExchangeRoutes {
     }
 
     void exchangeKeys(Request request) {
-        CurrentLedger.read(backend, request, () -> request.reply(backend.ledger().exchangeKeys()));
+        CurrentLedger.read(
+                backend, request, () -> request.reply(backend.ledger().exchangeKeys()));
     }
 
     void terms(Request request) {

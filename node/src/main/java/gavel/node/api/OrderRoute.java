@@ -1,10 +1,10 @@
 package gavel.node.api;
 
-import gavel.protocol.ledger.ExchangeKeys;
 import gavel.node.port.FairQueue;
 import gavel.node.watch.BidMetrics;
 import gavel.node.watch.Overload;
 import gavel.protocol.api.Limits;
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.ledger.Order;
 import gavel.protocol.ledger.Outcome;
 import gavel.protocol.ledger.Refusal;

@@ -70,7 +70,7 @@ class LyingQuorumTest extends OnExportedDays {
                                         instanceof
                                         Order(
                                                 long issuedNs,
-var _,
+                                                var _,
                                                 Order.After(long height, Instruction.ListAuction terms),
                                                 var signature)
                                 && terms.listing().name().equals("busy")

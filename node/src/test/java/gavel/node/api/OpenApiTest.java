@@ -2,7 +2,6 @@ package gavel.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.Listing;
 import gavel.protocol.api.AccountInfo;
 import gavel.protocol.api.AccountProof;
@@ -11,6 +10,7 @@ import gavel.protocol.api.Replies;
 import gavel.protocol.api.Status;
 import gavel.protocol.ledger.CertifiedCheckpoint;
 import gavel.protocol.ledger.Ended;
+import gavel.protocol.ledger.ExchangeKeys;
 import gavel.protocol.log.OrderReply;
 import gavel.protocol.opening.LotShares;
 import gavel.protocol.opening.OpenedChunk;
@@ -40,7 +40,7 @@ class OpenApiTest {
                             LotShares.class,
                             OpenedChunk.class,
                             Ended.class,
-ExchangeKeys.class,
+                            ExchangeKeys.class,
                             OrderReply.class,
                             CertifiedCheckpoint.class,
                             Problem.Body.class),

@@ -23,7 +23,8 @@ public record Draft(Digest cluster, long issuedNs, Order.Content content, List<A
         approvals = given.stream()
                 .map(Approval::key)
                 .distinct()
-                .flatMap(key -> given.stream().filter(it -> it.key().equals(key)).limit(1))
+                .flatMap(
+                        key -> given.stream().filter(it -> it.key().equals(key)).limit(1))
                 .toList();
     }
 
@@ -33,7 +34,11 @@ public record Draft(Digest cluster, long issuedNs, Order.Content content, List<A
 
     /** It adds those of a copy that was signed elsewhere. */
     public Draft with(List<Approval> more) {
-        return new Draft(cluster, issuedNs, content, Stream.concat(approvals.stream(), more.stream()).toList());
+        return new Draft(
+                cluster,
+                issuedNs,
+                content,
+                Stream.concat(approvals.stream(), more.stream()).toList());
     }
 
     /** False once anything in it has been edited since somebody signed. */

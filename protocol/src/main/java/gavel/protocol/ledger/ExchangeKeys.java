@@ -37,7 +37,8 @@ public record ExchangeKeys(
                 throw new IllegalArgumentException("a root has 1 to " + MAX_KEYS + " different keys");
             }
             if (threshold < 1 || threshold > keys.size()) {
-                throw new IllegalArgumentException("a root of %d needs a threshold from 1 to %1$d, not %d".formatted(keys.size(), threshold));
+                throw new IllegalArgumentException(
+                        "a root of %d needs a threshold from 1 to %1$d, not %d".formatted(keys.size(), threshold));
             }
             keys = List.copyOf(keys);
         }
@@ -75,7 +76,9 @@ public record ExchangeKeys(
 
     /** Whether the exchange has this key, or once had it. */
     public boolean knows(VerifyingKey key) {
-        return root.keys().contains(key) || formerRoots.contains(key) || grant(key).isPresent();
+        return root.keys().contains(key)
+                || formerRoots.contains(key)
+                || grant(key).isPresent();
     }
 
     /** Whether its pass is the exchange's. A part of the root is nothing by itself. */
@@ -86,7 +89,9 @@ public record ExchangeKeys(
     /** Whether it may also see what the bids of unsettled auctions hold. */
     public boolean seesDeposits(VerifyingKey key) {
         return isRoot(List.of(key))
-                || standing(key).filter(grant -> grant.hasAny(Set.of(Role.ACCOUNTS, Role.MONEY))).isPresent();
+                || standing(key)
+                        .filter(grant -> grant.hasAny(Set.of(Role.ACCOUNTS, Role.MONEY)))
+                        .isPresent();
     }
 
     /** Whether enough of the root's keys are among these. */
@@ -97,7 +102,8 @@ public record ExchangeKeys(
     /** Why these keys may not give the order. A further signature never makes it worse. */
     public Optional<Refusal> objection(List<VerifyingKey> signers, Order order) {
         Optional<Refusal> atAnyHeight = objection(signers, order.instruction(), Long.MAX_VALUE);
-        return atAnyHeight.or(() -> objection(signers, order.instruction(), order.height()).map(_ -> Refusal.KEYS_CHANGED));
+        return atAnyHeight.or(
+                () -> objection(signers, order.instruction(), order.height()).map(_ -> Refusal.KEYS_CHANGED));
     }
 
     private Optional<Refusal> objection(List<VerifyingKey> signers, Instruction instruction, long height) {
@@ -138,7 +144,10 @@ public record ExchangeKeys(
         return switch (order) {
             case Instruction.GrantKey(String name, VerifyingKey key, List<Role> roles) -> {
                 Optional<Grant> known = named(name);
-                if (known.filter(it -> it.key().equals(key) && Set.copyOf(it.roles()).equals(Set.copyOf(roles)) && !it.revoked()).isPresent()) {
+                if (known.filter(it -> it.key().equals(key)
+                                && Set.copyOf(it.roles()).equals(Set.copyOf(roles))
+                                && !it.revoked())
+                        .isPresent()) {
                     yield this;
                 }
                 RefusedException.unless(known.isEmpty() && !knows(key), Refusal.KEY_GRANTED_BEFORE, name);
@@ -148,16 +157,21 @@ public record ExchangeKeys(
             case Instruction.RevokeKey(String name) -> {
                 RefusedException.unless(named(name).isPresent(), Refusal.UNKNOWN_KEY, name);
                 yield with(grants.stream()
-                        .map(it -> it.name().equals(name) ? new Grant(name, it.key(), it.roles(), it.grantedAt(), true) : it));
+                        .map(it -> it.name().equals(name)
+                                ? new Grant(name, it.key(), it.roles(), it.grantedAt(), true)
+                                : it));
             }
             case Instruction.SetRoot(Root next) -> {
-                if (next.threshold() == root.threshold() && Set.copyOf(next.keys()).equals(Set.copyOf(root.keys()))) {
+                if (next.threshold() == root.threshold()
+                        && Set.copyOf(next.keys()).equals(Set.copyOf(root.keys()))) {
                     yield this;
                 }
                 for (VerifyingKey key : next.keys()) {
                     RefusedException.unless(grant(key).isEmpty(), Refusal.KEY_GRANTED_BEFORE, key.toString());
                 }
-                List<VerifyingKey> former = Stream.concat(formerRoots.stream(), root.keys().stream()).distinct().toList();
+                List<VerifyingKey> former = Stream.concat(formerRoots.stream(), root.keys().stream())
+                        .distinct()
+                        .toList();
                 RefusedException.unless(former.size() <= MAX_KEPT, Refusal.TOO_MANY_KEYS, "");
                 yield new ExchangeKeys(next, height, twoSignatures, twoSignaturesAt, grants, former);
             }
@@ -182,7 +196,9 @@ public record ExchangeKeys(
                         twoSignatures,
                         0,
                         carried,
-                        Stream.concat(formerRoots.stream(), Stream.of(successor.exchange())).distinct().toList());
+                        Stream.concat(formerRoots.stream(), Stream.of(successor.exchange()))
+                                .distinct()
+                                .toList());
     }
 
     private ExchangeKeys with(Stream<Grant> all) {

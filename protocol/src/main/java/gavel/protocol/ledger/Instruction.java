@@ -79,7 +79,10 @@ public sealed interface Instruction extends Order.Content {
 
     /** Whether it pays an account's money out, or lets another key spend it. The root can ask for two signatures on those. */
     default boolean movesFundsOut() {
-        return this instanceof PayOut || this instanceof PayOutV1 || this instanceof ChangeKey || this instanceof Revoke;
+        return this instanceof PayOut
+                || this instanceof PayOutV1
+                || this instanceof ChangeKey
+                || this instanceof Revoke;
     }
 
     /** Whether it races an auction's cuts or a thief's orders, so that validators hold it and put it first. */
@@ -87,7 +90,7 @@ public sealed interface Instruction extends Order.Content {
         return this instanceof Cancel
                 || this instanceof OnOpenLots
                 || this instanceof Revoke
-|| this instanceof RevokeKey
+                || this instanceof RevokeKey
                 || (this instanceof Suspend it && it.suspended());
     }
 

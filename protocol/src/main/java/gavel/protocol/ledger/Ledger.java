@@ -279,7 +279,11 @@ public final class Ledger {
     /** Whether the command belongs in the next block. */
     public boolean wants(Command command) {
         return switch (command) {
-            case Order order -> successor().isEmpty() && decided(order).isEmpty() && !isTooOld(order) && objection(order).isEmpty();
+            case Order order ->
+                successor().isEmpty()
+                        && decided(order).isEmpty()
+                        && !isTooOld(order)
+                        && objection(order).isEmpty();
             case Command.OrderV1(Order order) -> wants(order);
             case Command.Close close ->
                 close.shard() >= 0
@@ -368,7 +372,10 @@ public final class Ledger {
                         adoptedAt(Edition.V6),
                         orders.oldReferences().image()))
                 .filter(kept -> !kept.isEmpty());
-        Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(auctions.amendments(), auctions.refunds(), Optional.of(exchangeKeys).filter(keys -> !keys.equals(ExchangeKeys.of(cluster.roster())))))
+        Optional<Snapshot.V6> v6 = Optional.of(new Snapshot.V6(
+                        auctions.amendments(),
+                        auctions.refunds(),
+                        Optional.of(exchangeKeys).filter(keys -> !keys.equals(ExchangeKeys.of(cluster.roster())))))
                 .filter(kept -> !kept.isEmpty());
         return new Snapshot(
                 Snapshot.version(payouts(), upgrade, succession.names(), lines, v5, v6),
@@ -460,7 +467,7 @@ public final class Ledger {
                         ruling.outcome().isRepeat()
                                 || ruling.outcome() instanceof Outcome.Crossed
                                 || order.instruction() instanceof Instruction.RevokeKey
-|| !orders.isOvertaken(order),
+                                || !orders.isOvertaken(order),
                         Refusal.TOO_OLD,
                         "");
                 judged = new Judged(order, ruling);

@@ -1,19 +1,19 @@
 package gavel.protocol.ledger;
 
-import gavel.crypto.sign.VerifyingKey;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Optional;
-import gavel.wire.Added;
 import gavel.crypto.sign.Signature;
 import gavel.crypto.sign.SigningKey;
+import gavel.crypto.sign.VerifyingKey;
 import gavel.protocol.Cluster;
+import gavel.wire.Added;
 import gavel.wire.Digest;
 import gavel.wire.Domain;
 import gavel.wire.Tag;
 import gavel.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An instruction signed by the exchange for one cluster. The ledger decides each order once: the same bytes sent again
@@ -27,7 +27,8 @@ import java.util.Arrays;
  * @param signers empty if the key in the roster has signed it alone
  */
 @Tag(8)
-public record Order(long issuedNs, @Added Optional<Signers> signers, Content content, Signature signature) implements Command {
+public record Order(long issuedNs, @Added Optional<Signers> signers, Content content, Signature signature)
+        implements Command {
     private static final Domain SIGNED = new Domain("order");
     private static final Domain SUBJECT = new Domain("subject-order");
     private static final Domain DRAFTED = new Domain("subject-draft");
@@ -63,7 +64,8 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
         }
 
         private List<Draft.Approval> approvals(Signature ofLast) {
-            return Stream.concat(others.stream(), Stream.of(new Draft.Approval(last, ofLast))).toList();
+            return Stream.concat(others.stream(), Stream.of(new Draft.Approval(last, ofLast)))
+                    .toList();
         }
     }
 
@@ -74,12 +76,17 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
     public static Order sign(Cluster cluster, SigningKey key, long issuedNs, Content content) {
         return key.verifyingKey().equals(cluster.roster().exchange())
                 ? new Order(issuedNs, content, key.sign(signed(cluster, issuedNs, content)))
-                : new Draft(cluster.id(), issuedNs, content, List.of()).signedBy(key).order();
+                : new Draft(cluster.id(), issuedNs, content, List.of())
+                        .signedBy(key)
+                        .order();
     }
 
     /** The keys that it claims, each once. {@link #verify} checks that they have signed. */
     public List<VerifyingKey> keys(Cluster cluster) {
-        return signers.map(it -> it.approvals(signature).stream().map(Draft.Approval::key).distinct().toList())
+        return signers.map(it -> it.approvals(signature).stream()
+                        .map(Draft.Approval::key)
+                        .distinct()
+                        .toList())
                 .orElseGet(() -> List.of(cluster.roster().exchange()));
     }
 
@@ -142,7 +149,8 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
      */
     @Override
     public Digest subject() {
-        return signers.map(it -> DRAFTED.hash(issuedNs, it.content())).orElseGet(() -> SUBJECT.hash(issuedNs, signature));
+        return signers.map(it -> DRAFTED.hash(issuedNs, it.content()))
+                .orElseGet(() -> SUBJECT.hash(issuedNs, signature));
     }
 
     @Override
@@ -154,9 +162,12 @@ public record Order(long issuedNs, @Added Optional<Signers> signers, Content con
     @Override
     public boolean verify(Cluster cluster) {
         if (signers.isPresent()) {
-            Digest statement = Draft.statement(cluster.id(), issuedNs, signers.get().content());
-            return signers.get().approvals(signature).stream().allMatch(it -> it.key().verify(statement, it.signature()))
-                    && Draft.digest(Wire.encode(Content.class, content)).equals(signers.get().content());
+            Digest statement =
+                    Draft.statement(cluster.id(), issuedNs, signers.get().content());
+            return signers.get().approvals(signature).stream()
+                            .allMatch(it -> it.key().verify(statement, it.signature()))
+                    && Draft.digest(Wire.encode(Content.class, content))
+                            .equals(signers.get().content());
         }
         return cluster.roster().exchange().verify(signed(cluster, issuedNs, content), signature);
     }

@@ -137,7 +137,10 @@ final class OrderRules {
                 ledger.rules(),
                 last -> draft.inherit(last.accounts()).and(() -> {
                     last.v5().ifPresent(v5 -> orders.oldReferences().restore(v5.oldReferences()));
-                    last.v6().flatMap(Snapshot.V6::keys).ifPresent(keys -> ledger.setExchangeKeys(keys.inherited(cluster.roster(), ledger.height())));
+                    last.v6()
+                            .flatMap(Snapshot.V6::keys)
+                            .ifPresent(
+                                    keys -> ledger.setExchangeKeys(keys.inherited(cluster.roster(), ledger.height())));
                     last.orders().references().forEach(orders::use);
                     last.lines().ifPresent(lines -> accounts.bars().inherit(lines.bars()));
                     last.lines().ifPresent(lines -> accounts.allow(lines.allowances()));

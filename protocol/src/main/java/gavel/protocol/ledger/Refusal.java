@@ -48,7 +48,8 @@ public enum Refusal {
     NOT_SETTLED("only a settled auction has awards to cut; before its close, amend it"),
     CUT_FURTHER("a lot has been cut to less already, and a curtailment cannot be undone"),
     REFUND_TOO_LARGE("the refunds exceed what the order proves that the auction charged for megawatts"),
-    NOT_PERMITTED("this key may not give this order: it lacks the role, or is revoked or replaced. See 'gavel exchange keys'"),
+    NOT_PERMITTED(
+            "this key may not give this order: it lacks the role, or is revoked or replaced. See 'gavel exchange keys'"),
     TOO_FEW_OF_THE_ROOT("too few of the root's keys have signed. They sign a draft with 'gavel exchange sign'"),
     SECOND_SIGNATURE("this needs two keys with its role. Give the command with --draft, and have both sign that"),
     NEW_ROOT_UNPROVED("each key that is new to the root must sign too, which shows that it works"),

@@ -77,10 +77,10 @@ public record Snapshot(
     }
 
     /**
- * What the ledger keeps from {@link Edition#V6} on.
- *
- * @param keys empty while the roster's key is the only one
- */
+     * What the ledger keeps from {@link Edition#V6} on.
+     *
+     * @param keys empty while the roster's key is the only one
+     */
     public record V6(List<Amendments> amendments, List<Refunds> refunds, Optional<ExchangeKeys> keys) {
         boolean isEmpty() {
             return amendments.isEmpty() && refunds.isEmpty() && keys.isEmpty();

@@ -38,7 +38,7 @@ final class Books {
             Set<Integer> withdrawnLots,
             Map<Integer, Integer> amendedMw) {}
 
-    /** @param afterBlock the last that its signer can have seen */
+    /** With the last block that its signer can have seen. */
     private record Amendment(Instruction.Amend order, long afterBlock, long issuedNs) {}
 
     /** An unsettled auction's keys. */

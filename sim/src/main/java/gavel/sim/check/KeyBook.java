@@ -43,8 +43,10 @@ public final class KeyBook {
 
     void apply(Instruction.OnKeys order, long height) {
         switch (order) {
-            case Instruction.GrantKey(String name, VerifyingKey key, var roles) -> working.put(key, new Granted(name, roles, height));
-            case Instruction.RevokeKey(String name) -> working.values().removeIf(granted -> granted.name().equals(name));
+            case Instruction.GrantKey(String name, VerifyingKey key, var roles) ->
+                working.put(key, new Granted(name, roles, height));
+            case Instruction.RevokeKey(String name) ->
+                working.values().removeIf(granted -> granted.name().equals(name));
             case Instruction.SetRoot(var next) -> {
                 root = Set.copyOf(next.keys());
                 threshold = next.threshold();
@@ -61,8 +63,11 @@ public final class KeyBook {
         return switch (instruction) {
             case Instruction.ListAuction _, Instruction.Cancel _, Instruction.OnOpenLots _, Instruction.Curtail _ ->
                 granted.roles().contains(Role.MARKET);
-            case Instruction.Enrol _, Instruction.Allow _, Instruction.Suspend _, Instruction.ChangeKey _, Instruction.Revoke _ ->
-                granted.roles().contains(Role.ACCOUNTS);
+            case Instruction.Enrol _,
+                    Instruction.Allow _,
+                    Instruction.Suspend _,
+                    Instruction.ChangeKey _,
+                    Instruction.Revoke _ -> granted.roles().contains(Role.ACCOUNTS);
             case Instruction.Credit _, Instruction.PayOut _ -> granted.roles().contains(Role.MONEY);
             case Instruction.RevokeKey(String name) -> name.equals(granted.name());
             default -> false;

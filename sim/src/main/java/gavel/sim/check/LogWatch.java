@@ -210,7 +210,8 @@ final class LogWatch {
             case Outcome.Applied _
             when order.instruction() instanceof Instruction.Curtail curtail ->
                 books.refund(curtail, auctions.apply(curtail.auction()).megawattsCents());
-            case Outcome.Applied _ when order.instruction() instanceof Instruction.OnKeys change -> keys.apply(change, height() + 1);
+            case Outcome.Applied _
+            when order.instruction() instanceof Instruction.OnKeys change -> keys.apply(change, height() + 1);
             case Outcome.Applied _ -> books.apply(order.instruction(), rules.now());
             case Outcome.Listed(Digest auction) -> {
                 rules.list(auction);
