@@ -1,5 +1,7 @@
 package gavel.client;
 
+import java.util.Collections;
+import gavel.protocol.bid.Entries;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +26,37 @@ class StandbyTest extends OnScriptedCluster {
             assertThat(standby.owner()).isEqualTo(client.requests.getFirst().validator());
             assertThat(standby.validator()).isNotEqualTo(standby.owner());
         });
+    }
+
+    @Test
+    void aBurstGetsItsStandbysAndPingsOnceANoticeHasShownAQuickLine() {
+        ManualTransport client = keeping();
+        Entries burst = Entries.concat(Collections.nCopies(256, entry(1)));
+        var _ = client.sendTogether(burst);
+        var _ = client.sendTogether(burst);
+        client.runMs(20);
+        assertThat(client.standbys).isEmpty();
+        client.pings = 0;
+
+        notice(client, new Outlook(50, 0));
+        client.runMs(1_000);
+
+        assertThat(client.standbys).hasSize(2);
+        assertThat(client.pings).isBetween(4, 10);
+    }
+
+    @Test
+    void aBurstOnASlowLineGetsNeither() {
+        ManualTransport client = keeping();
+        var _ = client.sendTogether(Entries.concat(Collections.nCopies(256, entry(1))));
+        client.runMs(400);
+        client.pings = 0;
+
+        notice(client, new Outlook(50, 0));
+        client.runMs(500);
+
+        assertThat(client.standbys).isEmpty();
+        assertThat(client.pings).isZero();
     }
 
     @Test

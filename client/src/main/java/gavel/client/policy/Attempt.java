@@ -84,6 +84,21 @@ final class Attempt implements Errands.Listener {
         return holds;
     }
 
+    /**
+     * Pings its connection a few times until the answer comes. If the last packet of the request or the reply is lost, TCP waits
+     * 200 ms, but a later packet shows the loss in one round trip. That is far cheaper than a copy of a burst.
+     */
+    void nudge() {
+        var _ = routes.transport().after(routes.calmNoticeNs(), () -> {
+            if (!replied && delivery.ageNs() < routes.trustNs()) {
+                if (route.isOpen() && !route.isPinging()) {
+                    routes.ping(route);
+                }
+                nudge();
+            }
+        });
+    }
+
     /** Whether its answer took no longer than a calm validator's first notice does. */
     boolean wasPrompt() {
         return repliedNs - sentNs <= routes.calmNoticeNs() + (wasOpen ? 0 : routes.handshakeNs());

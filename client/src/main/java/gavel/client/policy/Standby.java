@@ -36,10 +36,14 @@ final class Standby implements Errands.Listener {
         }
         // So it delays no entry, and goes only over a line that has just shown that it has room.
         routes.whenBurstNoticed(() -> {
+            if (first.replied || delivery.ageNs() > 2 * routes.calmNoticeNs()) {
+                return;
+            }
+            first.nudge();
             List<Route> fit = routes.all().stream()
                     .filter(other -> isFit(other) && !delivery.attempts.asked().has(other.validator))
                     .toList();
-            if (!fit.isEmpty() && !first.replied && delivery.ageNs() <= 2 * routes.calmNoticeNs()) {
+            if (!fit.isEmpty()) {
                 send(first, fit.get(routes.transport().random().nextInt(fit.size())));
             }
         });
