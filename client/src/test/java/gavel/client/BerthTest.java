@@ -19,7 +19,7 @@ class BerthTest extends OnScriptedCluster {
         client.connect(1);
         client.connect(2);
 
-        client.send(entry(1));
+        var _ = client.send(entry(1));
         client.runMs(55);
 
         assertThat(client.requests).extracting(Request::validator).containsExactly(3 - gone);

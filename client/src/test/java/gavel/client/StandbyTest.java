@@ -1,7 +1,5 @@
 package gavel.client;
 
-import java.util.Collections;
-import gavel.protocol.bid.Entries;
 import static gavel.client.ScriptedCluster.SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import gavel.client.policy.Errands;
 import gavel.protocol.api.Answers;
 import gavel.protocol.api.Outlook;
 import gavel.protocol.api.Reason;
+import gavel.protocol.bid.Entries;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +19,7 @@ class StandbyTest extends OnScriptedCluster {
     void aSecondValidatorStandsByForTheFirst() {
         ManualTransport client = keeping();
 
-        client.send(entry(1));
+        var _ = client.send(entry(1));
         client.runMs(15);
 
         assertThat(client.standbys).singleElement().satisfies(standby -> {
@@ -85,13 +85,13 @@ class StandbyTest extends OnScriptedCluster {
     @Test
     void theNextBidKeepsAwayFromTheValidatorsThatANoticeHasNamed() {
         ManualTransport client = keeping();
-        client.send(entry(1));
+        var _ = client.send(entry(1));
         client.runMs(20);
         int first = client.requests.getFirst().validator();
         int unnamed = first % SIZE + 1;
         notice(client, new Outlook(50, ~(1 << unnamed - 1)));
 
-        client.send(entry(2));
+        var _ = client.send(entry(2));
         client.runMs(15);
 
         assertThat(client.requests).extracting(Request::validator).containsExactly(first, first);
@@ -101,13 +101,13 @@ class StandbyTest extends OnScriptedCluster {
     @Test
     void aLongWaitThatWasToldOfCostsNoCopyAndNoFurtherStandby() {
         ManualTransport client = keeping();
-        client.send(entry(1));
+        var _ = client.send(entry(1));
         client.runMs(20);
         notice(client, new Outlook(400, 0));
 
         client.runMs(600);
         assertThat(client.requests).hasSize(1);
-        client.send(entry(2));
+        var _ = client.send(entry(2));
         assertThat(client.standbys).hasSize(1);
     }
 
@@ -115,7 +115,7 @@ class StandbyTest extends OnScriptedCluster {
     void noWordKeepsTheCopiesFromTheClose() {
         ManualTransport client = keeping();
         client.runMs(ManualTransport.CLOSE_MS - 700 - client.nowMs());
-        client.send(entry(1));
+        var _ = client.send(entry(1));
         client.runMs(20);
         notice(client, new Outlook(Integer.MAX_VALUE, 0));
 

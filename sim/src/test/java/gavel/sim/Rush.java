@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,7 +107,9 @@ final class Rush implements SimulatedClient.Front {
     private final List<Asked> asked = new ArrayList<>();
     private final List<Long> taken = new ArrayList<>();
     private int fates;
+    private final Set<Machine> starved = new HashSet<>();
     private int proposed;
+    private long packets;
 
     Rush(long seed) {
         dice = new Dice(seed);
@@ -323,8 +326,21 @@ final class Rush implements SimulatedClient.Front {
         agenda.after(10 * MS, () -> shareNetwork(eachPacketNs));
     }
 
+    /** From now on each packet costs so much, and three times that on a starved machine. Its own ticks wait behind them. */
+    void starve(List<Machine> machines, long eachPacketNs) {
+        packetNs = eachPacketNs;
+        starved.addAll(machines);
+        network.queueBehind(door -> Math.max(0, freeAtNs.getOrDefault(door, 0L) - agenda.nowNs()) / 2);
+    }
+
+    double packetsForEachBid() {
+        return (double) packets / sent.size();
+    }
+
     private void sendPackets(Machine door, int count) {
-        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + packetNs * SHRINKAGE * count);
+        packets += packetNs > 0 ? count : 0;
+        long costNs = packetNs * SHRINKAGE * count * (starved.contains(door) ? 3 : 1);
+        freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + costNs);
     }
 
     private static Weather weather(long oneWayNs) {
@@ -349,8 +365,10 @@ final class Rush implements SimulatedClient.Front {
             reply.accept(Answers.all(entries.count(), ClientRequest.refusal(Reason.BUSY)));
         } else {
             taken.add(agenda.nowNs());
+            AtomicLong noticedNs = new AtomicLong();
             Runnable notice = () -> {
-                sendPackets(door, 2);
+                // Notices of one instant share a packet.
+                sendPackets(door, noticedNs.getAndSet(agenda.nowNs()) == agenda.nowNs() ? 0 : 2);
                 sender.notice().run();
             };
             notice.run();

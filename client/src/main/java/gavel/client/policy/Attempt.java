@@ -52,8 +52,8 @@ final class Attempt implements Errands.Listener {
 
     @Override
     public void onOutlook(Outlook outlook) {
-        // A bid's later validators are asked because the first may have lied, and must not get a say each.
-        if (wave == 1) {
+        // Copies go out because the first holder may have lied, and their validators must not get a say each.
+        if (delivery.attempts.holders() == (notices > 0 ? 1 : 0)) {
             delivery.onOutlook(this, outlook);
         }
     }

@@ -58,6 +58,9 @@ public final class Delivery {
     private long servedNs;
     private boolean examined;
 
+    /** Whether a late receipt has had its copies. */
+    private boolean hasCopied;
+
     /** Whether a copy waits for a validator to show itself alive. */
     private boolean seeking;
 
@@ -187,7 +190,8 @@ public final class Delivery {
         int copies = burst ? 1 : nowNs - startNs < routes.trustNs() ? COPIES / 2 : COPIES;
         boolean excused = lookout.isDrawnOut() || attempts.any(attempt -> attempt.notices > 2);
         // A wait that one validator has drawn out shows no outage, and its copies are still to go.
-        boolean wasDrawnOut = waves == 1 && lookout.isDrawnOut();
+        boolean wasDrawnOut = !hasCopied && lookout.isDrawnOut();
+        hasCopied |= lookout.noticed;
         if (!wasDrawnOut) {
             waiter.noteTrouble();
         }
@@ -198,7 +202,7 @@ public final class Delivery {
             lookout.lookIn(LONG_NS);
         } else if (holders > 0 && deadline.untilCloseNs() <= 0) {
             // The last batches' receipts wait for the cut, which a crowd of copies would delay.
-            schedule(LONG_NS / 4 << Math.min(holders, 4), this::sendOne);
+            schedule((LONG_NS / 4) << Math.min(holders, 4), this::sendOne);
         } else if (!lookout.noticed
                 && waves == 1
                 && routes.isBusy()

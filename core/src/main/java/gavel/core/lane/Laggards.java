@@ -39,7 +39,7 @@ final class Laggards {
      * Call it as each tick begins. Returns a bit for each that is silent, and for the latest third of the others if they are late.
      *
      * @param numbers each validator's latest tick
-     * @param reached the last one that a quorum has sent
+     * @param reached the last one that a quorum has sent, or that this process has if it still waits for them
      */
     int judge(long[] numbers, long reached, long nowNs) {
         long[] agesNs = new long[numbers.length];

@@ -129,7 +129,9 @@ public final class Ticker {
                 quorumsNumber = nextNumber() - 1;
                 self.strain()
                         .reportLaggards(laggards.judge(
-                                numbers, quorumsNumber, self.host().monotonicNs()));
+                                numbers,
+                                Math.max(quorumsNumber, ownNumber()),
+                                self.host().monotonicNs()));
                 steps.tick(Math.max(nextNumber(), ownNumber()));
             });
         }

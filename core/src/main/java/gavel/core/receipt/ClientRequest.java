@@ -60,7 +60,7 @@ public final class ClientRequest {
         return new Answers.Refused(reason, reason.isAboutValidator() ? Timer.RETRY_HINT.ms() : 0);
     }
 
-    /** @param expectedNs the wait that the first notice has told of. The client allows half as much again */
+    /** The first notice has told of {@code expectedNs}, and the client allows half as much again. */
     public ClientRequest noticing(long nowNs, Sender sender, long expectedNs) {
         noticeAtNs = nowNs - sender.waitedNs() + Math.max(Timer.FURTHER_NOTICE.ns(), expectedNs * 7 / 5);
         heldSinceNs = nowNs;

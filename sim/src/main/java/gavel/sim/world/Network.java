@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Carries messages between machines as bytes. It loses, delays, repeats and reorders them, but forges no sender. */
 public final class Network {
@@ -56,6 +57,7 @@ public final class Network {
     private final Map<Link, Long> heldUntilNs = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private Weather weather;
+    private ToLongFunction<Machine> backlogNs = _ -> 0;
     private long fingerprint;
 
     public Network(Agenda agenda, Weather weather, Dice dice) {
@@ -70,6 +72,11 @@ public final class Network {
 
     public void change(Weather next) {
         weather = next;
+    }
+
+    /** From now on each message also waits so long at its sender and at its receiver. */
+    public void queueBehind(ToLongFunction<Machine> otherTrafficNs) {
+        backlogNs = otherTrafficNs;
     }
 
     public void tap(Tap tap) {
@@ -144,7 +151,12 @@ public final class Network {
         long heldNs = losses.isEmpty() ? 0 : holdUp(new Link(from, to), message, bytes);
         int copies = dice.chance(weather.loss()) ? 0 : dice.chance(weather.repeat()) ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
-            agenda.after(heldNs + weather.vary(weather.messageNs(), dice), () -> to.receive(from.peer(), message));
+            agenda.after(
+                    heldNs
+                            + backlogNs.applyAsLong(from)
+                            + backlogNs.applyAsLong(to)
+                            + weather.vary(weather.messageNs(), dice),
+                    () -> to.receive(from.peer(), message));
         }
     }
 
