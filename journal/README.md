@@ -158,5 +158,6 @@ Each file in [bugs](bugs) is one bug of 2.0.0 or later: who found it, how it sho
 | [The rush](the-rush.md) | all lanes keep one beat, and a slow lane keeps its clients |
 | [Rounds](rounds.md) | the beat quickens only near the close, and the cut gives the last batch its receipts |
 | [The peak](the-peak.md) | clients ping less, and share work stops while rounds are slow |
+| [The real day](real-day.md) | every account runs a `Trader`, and what that costs a load host |
 | [Overload](overload.md) | a noisy account waits behind itself, and a full validator refuses before it checks |
 | [Hedging](hedging.md) | a ping tells a silent validator from a slow one |
