@@ -74,7 +74,7 @@ public final class LocalRehearsal {
         Plan.Settings settings = plan.settings();
         int validators = plan.workload().day().validators();
         room.requireMemory(validators, shards, plan.entries(), settings.jvmFlags(), progress);
-        if (settings.ownConnections()) {
+        if (settings.ownConnections() || plan.workload().isReal()) {
             room.requireFiles(
                     plan.workload().accounts().size(),
                     validators,

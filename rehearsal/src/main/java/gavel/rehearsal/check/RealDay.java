@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RealDay(Map<String, Kind> traders, @Nullable Awards awards, List<Effort.Host> loadHosts) {
     /**
+     * One kind of trader.
+     *
      * @param rush the waits of the timely instructions of the rush
      * @param requestsPerInstruction while bidding lasted, like the connections. It leaves out pings
      */

@@ -58,7 +58,6 @@ final class Aftermath {
     private final Client client;
     private final SigningKey exchange;
     private final Reader reader;
-    private final Slice slice;
     private final Traders traders;
     private final DayClock clock;
     private final Map<String, String> ownNames = new HashMap<>();
@@ -69,7 +68,6 @@ final class Aftermath {
         this.client = client;
         this.exchange = exchange;
         this.reader = client.reader().as(exchange);
-        this.slice = slice;
         this.traders = traders;
         this.clock = clock;
         List<AccountRow> accounts = slice.workload().accounts();

@@ -56,10 +56,14 @@ final class Program implements Account {
     @Override
     public List<CompletableFuture<Told>> give(List<Instruction> instructions) {
         List<Put> rows = instructions.stream().map(Instruction::put).toList();
-        CompletableFuture<CompletableFuture<Saved>> given =
-                turn.thenApply(it -> it.bids().put(rows, Instruction.CONSENT));
-        turn = given.thenCompose(_ -> ready);
-        CompletableFuture<Saved> saved = given.thenCompose(it -> it).whenComplete((_, _) -> answered.incrementAndGet());
+        CompletableFuture<Saved> saved = new CompletableFuture<>();
+        turn = turn.thenApply(it -> {
+            var _ = it.bids().put(rows, Instruction.CONSENT).whenComplete((answer, failure) -> {
+                answered.incrementAndGet();
+                var _ = failure == null ? saved.complete(answer) : saved.completeExceptionally(failure);
+            });
+            return it;
+        });
         return IntStream.range(0, rows.size())
                 .mapToObj(i -> saved.handle(
                         (it, failure) -> failure == null ? told(it.rows().get(i)) : Told.of(Futures.cause(failure))))
