@@ -247,6 +247,7 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 
 - `CheckerTest.aQuorumsReadMustShowEveryRowThatHadAReceipt` went with `reads.csv`. Four cases now plant wrong awards, a false "it stood already" and a false "nothing was sent". A rehearsal no longer holds each read to the receipts before it, which `cli/src/test/record` and the simulator still do.
 - `RehearsalTest.alsoWithManyChangesAndAccountsThatRead` became `alsoWithManyChangesAndRealTraders`, with the same day and faults, and half of the accounts as programs. A first version also had 112 cold commands in its 8 s, and failed twice in two runs: on four cold validators that shared four busy cores, only 26 of 112 got in before the quorum was gone, and even raw rows waited 2 s. The old test's bids never waited for their reads. The commands were taken out, so cold commands are tested only on the calm day of `RealDayTest`.
+- `RealDayTest` expected more requests for each row of an account with a desk than of one without. That stopped holding once desks were kept current by push (1.97 against 2.11), and it depends on how busy the accounts are. It now shows that desks run by their connections.
 
 ## With roll calls
 

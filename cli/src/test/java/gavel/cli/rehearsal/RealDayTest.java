@@ -65,8 +65,11 @@ class RealDayTest {
                 assertThat(real.traders()).containsOnlyKeys("raw", "program", "desk", "command");
                 assertThat(real.traders().values()).allMatch(kind -> kind.rush().count() > 0);
                 assertThat(real.traders().get("program").requestsPerInstruction())
-                        .isPositive()
-                        .isLessThan(real.traders().get("desk").requestsPerInstruction());
+                        .isGreaterThan(0.5);
+                assertThat(real.traders().get("desk").traffic().start().connections() / 10.0)
+                        .as("connections of each of the 10 accounts with a desk, against those of the 28 without")
+                        .isGreaterThan(
+                                real.traders().get("program").traffic().start().connections() / 28.0);
                 assertThat(real.traders().get("command").connectionsPerInstruction())
                         .isGreaterThan(0.5);
                 assertThat(real.awards().accounts()).isEqualTo(ACCOUNTS);
