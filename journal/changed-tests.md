@@ -257,3 +257,15 @@ The one on [a slow line](bugs/slow-line-floods-itself.md) overlooks a fix. Seven
 | `ClusterClockTest.aSlowFirstReadingIsTakenOnceMore` | the second reading is a roll, where it was a status | that is now how the time is asked |
 | `OrderOfInstructionsTest`, the two with `exits 2` on a slow line | the first try has slow answers, where it had slow questions | a command's first request now gives the time, so with slow questions it can tell the order at once and succeeds, which the model allows. With slow answers it still cannot |
 | `CautiousAnswersTest.aKeyFileThatIsDamagedDuringABookGivesExitCodeThree` | no longer expected to fail | it passes, but perhaps only because reads end sooner. Nothing was mended for it |
+
+## A lane goes on through slow rounds
+
+A lane whose process keeps up now stops after 3 s without a certificate, where it stopped after 0.6 to 1 s without a receipt. That [was changed on purpose](slow-rounds.md).
+
+| test | change | why |
+| --- | --- | --- |
+| `OverloadTest.stall`, `AdmissionTest.aLaneWithoutVotes...` | they wait 3 s for the lane to stop, and expect the same from then on | they pinned the old wait |
+| `TimelyReceiptsTest.aLaneWhoseReceiptsComeEverLater...` | its peers fall behind by 400 ms a batch, where it was 100 | the old rounds never reached 3 s |
+| `TimelyReceiptsTest.aSlowLaneThatMovesTakesNoMore...` | now `...GoesOnThoughItHasAFullBatchOut`, which expects the opposite | that brake was the bug |
+| `PaceTest`'s three cases of `STALLED`, `OverloadTest.aQueueThatGetsNoTick...`, `RestsTest` | deleted with their code | `SlowQuorumTest` and `ReadBudgetTest` take their places |
+| `OverloadTest.aBidThatWasHeldUp...`, which was expected to fail | now in `TradersDatesTest`, and passes | the bench's clock is in 1970, before any revision |

@@ -5,6 +5,7 @@ import static gavel.sim.world.Agenda.SECOND;
 
 import gavel.client.Fate;
 import gavel.core.Validator;
+import gavel.core.host.Threshold;
 import gavel.core.message.LaneMessage;
 import gavel.core.receipt.ClientRequest;
 import gavel.core.receipt.Sender;
@@ -43,6 +44,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -112,6 +114,11 @@ final class Rush implements SimulatedClient.Front {
     private long packets;
 
     Rush(long seed) {
+        this(seed, false);
+    }
+
+    /** @param shrinksQueues whether batches and queues are as much smaller as the crowd is, so that they fill as real ones do */
+    Rush(long seed, boolean shrinksQueues) {
         dice = new Dice(seed);
         Size size = new Size(21, 14, 1);
         keys = Keys.of(size);
@@ -128,7 +135,8 @@ final class Rush implements SimulatedClient.Front {
                 .findFirst()
                 .orElseThrow();
         Plot honest = new Plot(new TreeMap<>(), new TreeSet<>(), List.of());
-        Fleet fleet = new Fleet(keys, size, honest, standard, witness, agenda, network, dice.fork());
+        Fleet fleet = new Fleet(
+                keys, size, honest, shrinksQueues ? shrunk() : standard, witness, agenda, network, dice.fork());
         machines = fleet.all();
         machines.forEach(Machine::start);
         Market market = new Market(keys.cluster(), dice.fork());
@@ -204,6 +212,22 @@ final class Rush implements SimulatedClient.Front {
         return sent.stream()
                 .filter(bid -> bid.waitNs().isEmpty() && bid.dueNs() + SECOND <= latestNs)
                 .count();
+    }
+
+    /** How long before the close the earliest bid was due that got no receipt, or 0 if there is none. */
+    long earliestMissMs() {
+        return sent.stream()
+                .filter(bid -> bid.waitNs().isEmpty())
+                .mapToLong(bid -> (timeNs(0) - bid.dueNs()) / MS)
+                .max()
+                .orElse(0);
+    }
+
+    /** Runs on until every bid has its fate, since slow validators' receipts come long after the close. */
+    void awaitFates() {
+        while (fates < sent.size() && agenda.step(timeNs(10_000))) {
+            // Each step runs one event.
+        }
     }
 
     /** The bids that had no receipt when bidding closed. */
@@ -341,6 +365,11 @@ final class Rush implements SimulatedClient.Front {
         packets += packetNs > 0 ? count : 0;
         long costNs = packetNs * SHRINKAGE * count * (starved.contains(door) ? 3 : 1);
         freeAtNs.put(door, Math.max(agenda.nowNs(), freeAtNs.getOrDefault(door, 0L)) + costNs);
+    }
+
+    private static Scale shrunk() {
+        return new Scale(Stream.of(Threshold.FULL_BATCH, Threshold.WAITING, Threshold.CHECK_JOB)
+                .collect(Collectors.toMap(it -> it, it -> Math.ceilDiv(it.standard(), SHRINKAGE))));
     }
 
     private static Weather weather(long oneWayNs) {

@@ -369,7 +369,9 @@ public final class Lanes {
             }
 
             owner.admission().advance();
-            owner.admission().expireWithoutTicks();
+        }
+        if (open.getAsBoolean()) {
+            ticks.goOnDuringASlowSync();
         }
         if (!replica.isCut() && ++rounds % ROUNDS_PER_SWEEP == 0) {
             stalled.sweep();

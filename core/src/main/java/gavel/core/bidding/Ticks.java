@@ -1,5 +1,6 @@
 package gavel.core.bidding;
 
+import gavel.core.host.Mark;
 import gavel.core.host.Meter;
 import gavel.core.host.Peer;
 import gavel.core.host.Self;
@@ -46,6 +47,8 @@ final class Ticks implements Ticker.Steps {
     private final Meter.Stopwatch watch;
     private Voter.Decision decision = Voter.Decision.NOTHING;
     private @Nullable OwnLane owner;
+    private OptionalLong syncingSinceNs = OptionalLong.empty();
+    private long sentNumber;
     private boolean proposes;
     private boolean ended;
     private boolean draining;
@@ -130,6 +133,7 @@ final class Ticks implements Ticker.Steps {
         decision = Voter.Decision.NOTHING;
         if (decided) {
             long startNs = self.host().monotonicNs();
+            syncingSinceNs = OptionalLong.of(startNs);
             self.store().afterSync(() -> onSynced(number, startNs));
             decision = voter.sign();
             ticker.signingTook(self.host().monotonicNs() - startNs);
@@ -150,6 +154,7 @@ final class Ticks implements Ticker.Steps {
 
     private void onSynced(long number, long startNs) {
         watch.lap(TickStep.SYNC);
+        syncingSinceNs = OptionalLong.empty();
         pace.syncTook(self.host().monotonicNs() - startNs);
         send(number);
     }
@@ -160,6 +165,7 @@ final class Ticks implements Ticker.Steps {
         watch.lap(TickStep.PROPOSE);
         boolean speaks = batch.isPresent() || !decision.equals(Voter.Decision.NOTHING);
         if (speaks) {
+            sentNumber = number;
             self.host().meter().ticked();
             vouchers.tell();
             self.host()
@@ -178,6 +184,33 @@ final class Ticks implements Ticker.Steps {
         }
         watch.lap(TickStep.SEND);
         ticker.finish(speaks ? OptionalLong.of(number) : OptionalLong.empty());
+    }
+
+    /**
+     * Only votes and acks wait for a slow sync. Meanwhile it fetches what the next tick's votes will need, and goes on proposing,
+     * since a batch needs no disk of its owner's.
+     */
+    void goOnDuringASlowSync() {
+        if (syncingSinceNs.isEmpty()
+                || self.host().monotonicNs() - syncingSinceNs.getAsLong() < Timer.TICK_PATIENCE.ns()) {
+            return;
+        }
+        inbox.drain();
+        repair.askOwners(voter.unbackedAhead());
+        if (owner != null) {
+            owner.admission().checkForTick();
+            proposes = true;
+            Optional<Batch> batch = propose();
+            if (batch.isPresent()) {
+                self.host().mark(Mark.PROPOSED_DURING_A_SYNC);
+                self.host()
+                        .send(
+                                others,
+                                new LaneMessage.Tick(
+                                        replica.auction(), sentNumber, batch, List.of(), Optional.empty()));
+                wake();
+            }
+        }
     }
 
     private Optional<Batch> propose() {

@@ -8,11 +8,9 @@ public enum Busy {
     PORT_QUEUE,
     /** Too many entries wait for their check. */
     CHECK_QUEUE,
-    /** No tick has come for too long. */
-    BATCH_WAIT,
     /** Its sender's entries were mostly forged, and the checks for such senders are used up. */
     SUSPECT,
-    /** The lane's oldest batch has waited too long for its receipts. */
+    /** The lane's oldest batch has waited too long for its certificate. */
     LANE_STALLED,
     /** The disk does not answer. */
     DISK_STALLED,

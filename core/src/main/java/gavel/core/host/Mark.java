@@ -26,6 +26,8 @@ public enum Mark {
     PASSED_ENTRIES_ON,
     /** Left entries for a later batch. */
     FILLED_A_BATCH,
+    /** Sent a batch while its own tick waited for a slow disk. */
+    PROPOSED_DURING_A_SYNC,
     /** Entries waited for the tick in which all owners propose. */
     AWAITED_A_WAVE,
     /** Put off checking entries, because a full batch was waiting. */

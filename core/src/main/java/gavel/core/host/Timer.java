@@ -58,7 +58,7 @@ public enum Timer {
 
     /** A lane takes no entry that came so long after the front of the shard's queues, and passes on those that came twice as long before it. */
     QUEUE_LEAD(ofMillis(200)),
-    /** With no tick for so long, the queue is refused as {@code busy}. An entry that was passed on has as long to show in a lane. */
+    /** How long an entry that was passed on has to show in a lane. */
     BATCH_WAIT(ofSeconds(2)),
     /** Between checks for all the senders whose entries were mostly checked in vain. */
     SUSPECT_CHECK(ofMillis(2)),
@@ -96,16 +96,12 @@ public enum Timer {
     FURTHER_NOTICE(ofMillis(100)),
     /** Once a receipt has taken this long, share work near the close stops and fewer signatures are checked at once. */
     STRAIN(ofMillis(200)),
-    /**
-     * The least wait for its oldest receipt after which a lane leaves new entries in its queue. With 1,024 entries out
-     * it waits no longer.
-     */
+    /** A process that has fallen behind leaves new entries in its queue once its lane has waited so long for a certificate. */
     STALL(ofMillis(600)),
-    /**
-     * Otherwise it waits twice as long as usual, up to this. If the process has had no pause, it may wait twice what a
-     * batch took alone.
-     */
-    STALL_IF_SLOW(ofSeconds(1)),
+
+    /** One that keeps up goes on for so long. */
+    LONGEST_FLIGHT(ofSeconds(3)),
+
     /** A client's longest wait during bidding, before it is answered {@code Pending}. Waiting for a turn in an overload does not count. */
     RECEIPT_WAIT(ofSeconds(5)),
     /** The same after the close, when its answer needs the cut. */

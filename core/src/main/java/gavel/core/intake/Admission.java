@@ -5,6 +5,7 @@ import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Timer;
 import gavel.core.lane.Held;
+import gavel.core.lane.LaneWindow;
 import gavel.core.lane.LeafIndex;
 import gavel.core.lane.Proposer;
 import gavel.core.lane.Replica;
@@ -51,6 +52,14 @@ public final class Admission {
             return Optional.of(new Obstacle(reason, null));
         }
 
+        /** Whether it is an outage of this lane, which may end at any moment. */
+        boolean passes() {
+            return reason == Reason.NO_QUORUM
+                    || reason == Reason.NOT_READY
+                    || cause == Busy.LANE_STALLED
+                    || cause == Busy.DISK_STALLED;
+        }
+
         static Optional<Obstacle> busy(Busy cause) {
             return Optional.of(new Obstacle(Reason.BUSY, cause));
         }
@@ -75,6 +84,7 @@ public final class Admission {
     private final EntryQueue queue;
     private final Abreast abreast;
     private final KeptPlaces kept;
+    private final TradersDates dates;
 
     /** The requests of the last moment, in case they must be told that they are still in the queue. */
     private final Queue<ClientRequest> recent = new ArrayDeque<>();
@@ -112,6 +122,7 @@ public final class Admission {
         this.ticker = ticker;
         this.abreast = abreast;
         this.kept = new KeptPlaces(self.host());
+        this.dates = new TradersDates(self.host());
         this.queue = new EntryQueue(self, replica.auction(), new Suspects(self.host()), abreast, this::advance);
     }
 
@@ -123,11 +134,6 @@ public final class Admission {
     /** Starts the check of the latest entries, so that this tick's batch can have them. */
     public void checkForTick() {
         queue.checkForTick();
-    }
-
-    /** Turns away what has waited too long, should no tick come to do it. */
-    public void expireWithoutTicks() {
-        queue.expireWithoutTicks();
     }
 
     public void submit(Entries entries, Sender sender, ClientRequest request) {
@@ -147,6 +153,7 @@ public final class Admission {
         Optional<Obstacle> obstacle = obstacle();
         boolean canJudge = knowsAccounts.getAsBoolean();
         long arrivedNs = self.host().monotonicNs() - sender.waitedNs();
+        boolean believesDate = sender.known() && queue.waitedNs() > Timer.QUEUE_LEAD.ns() / 2;
         for (int i = 0; i < entries.count(); i++) {
             Entries entry = entries.count() == 1 ? entries : entries.only(i);
             Digest slot = entry.slot(replica.auction(), self.shard(), 0);
@@ -169,7 +176,14 @@ public final class Admission {
                                 // It would tell a forger that the account bids.
                                 .filter(_ -> !auction.get().listing().isConfidential())
                                 .flatMap(Obstacle::of))
-                        .ifPresentOrElse(why -> turnAway(arrival, why), () -> queue.add(arrival, hadTheirTurn));
+                        .ifPresentOrElse(
+                                why -> turnAway(arrival, why, arrival.seat().asksToBeKept()), () -> {
+                                    if (hadTheirTurn) {
+                                        queue.addAside(arrival);
+                                    } else {
+                                        queue.add(arrival, believesDate ? dates.placeNs(arrival) : arrivedNs);
+                                    }
+                                });
             }
         }
         advance();
@@ -191,10 +205,11 @@ public final class Admission {
         if (!queue.isEmpty()) {
             // A quorum that is lost may be back in a moment, and then those that wait still have their places.
             obstacle()
-                    .filter(why -> why.reason() != Reason.NO_QUORUM || pace.isStuck())
+                    .filter(why -> why.reason() != Reason.NO_QUORUM
+                            || proposer.window().isStuck())
                     .ifPresent(why -> queue.drain(arrival -> {
                         if (!awaitElsewhere(arrival)) {
-                            turnAway(arrival, why);
+                            turnAway(arrival, why, true);
                         }
                     }));
             queue.checkBetweenTicks();
@@ -208,11 +223,11 @@ public final class Admission {
 
     private void releaseThoseKept() {
         if (!kept.isEmpty() && !open.getAsBoolean()) {
-            kept.release(_ -> {});
+            kept.release((_, _) -> {});
         } else if (!kept.isEmpty() && obstacle().isEmpty() && knowsAccounts.getAsBoolean()) {
-            kept.release(arrival -> {
+            kept.release((arrival, arrivedNs) -> {
                 if (replica.leaves().find(arrival.leaf()).isEmpty()) {
-                    queue.add(arrival, false);
+                    queue.add(arrival, arrivedNs);
                 }
             });
         }
@@ -234,8 +249,9 @@ public final class Admission {
         Map<Digest, Integer> places = new HashMap<>();
         List<Arrival> waiting = new ArrayList<>();
         long nowNs = self.host().monotonicNs();
-        int capacity = pace.isStalled() ? 0 : proposer.capacity();
-
+        LaneWindow window = proposer.window();
+        boolean isHalted = window.isFull(pace.keptUpNs()) || proposer.capacity() == 0;
+        int capacity = !isHalted && (queue.hasAFullBatch() || window.takesASmallBatch()) ? proposer.capacity() : 0;
         while (members.size() < capacity) {
             Optional<Arrival> next = queue.poll();
             if (next.isEmpty()) {
@@ -267,7 +283,7 @@ public final class Admission {
             }
         });
         passOnWhatIsLeftBehind();
-        abreast.tell(queue.waitedNs(), capacity == 0 || queue.isSwamped() || !knowsAccounts.getAsBoolean());
+        abreast.tell(queue.waitedNs(), isHalted || queue.isSwamped() || !knowsAccounts.getAsBoolean());
         return proposal.map(Proposer.Proposal::batch);
     }
 
@@ -348,13 +364,13 @@ public final class Admission {
             // Nobody votes there, so what this process has inherited is all that can ever count.
             return Obstacle.of(inheritance.findsEveryEntry() ? Reason.OLD_AUCTION : Reason.NOT_READY);
         }
-        if (pace.state() == Pace.State.CUT_OFF) {
+        if (pace.isCutOff()) {
             return Obstacle.of(Reason.NO_QUORUM);
         }
         if (self.store().isStalled()) {
             return Obstacle.busy(Busy.DISK_STALLED);
         }
-        if (pace.isStuck()) {
+        if (proposer.window().isStuck()) {
             return Obstacle.busy(Busy.LANE_STALLED);
         }
         return proposer.roomLeft() <= 0 ? Obstacle.of(Reason.NO_ROOM) : Optional.empty();
@@ -369,14 +385,12 @@ public final class Admission {
         return replica.isCut() || shardsTimeNs >= auction.get().listing().closeNs() ? Reason.CLOSED : Reason.NOT_READY;
     }
 
-    private void turnAway(Arrival arrival, Obstacle obstacle) {
+    private void turnAway(Arrival arrival, Obstacle obstacle, boolean keepsItsPlace) {
         if (obstacle.cause() != null) {
             self.host().meter().busy(obstacle.cause(), 1);
         }
-        boolean isKept = (obstacle.reason() == Reason.NO_QUORUM || obstacle.reason() == Reason.NOT_READY)
-                && open.getAsBoolean()
-                && kept.keep(arrival);
-        if (isKept && obstacle.reason() == Reason.NOT_READY) {
+        boolean isKept = keepsItsPlace && obstacle.passes() && open.getAsBoolean() && kept.keep(arrival);
+        if (isKept && obstacle.reason() != Reason.NO_QUORUM) {
             // Unlike no_quorum, that would tell the client that the entry was not taken.
             arrival.seat().pending();
         } else {
@@ -424,17 +438,15 @@ public final class Admission {
             return;
         }
         self.host().mark(Mark.PROPOSED_A_COPY);
-        queue.add(
-                new Arrival(
-                        first.entry(),
-                        first.leaf(),
-                        first.slot(),
-                        // The ledger may have learnt of its key only while it waited.
-                        sourceOf(first.source().connection(), first.entry()),
-                        first.seat(),
-                        self.host().monotonicNs(),
-                        true),
-                true);
+        queue.addAside(new Arrival(
+                first.entry(),
+                first.leaf(),
+                first.slot(),
+                // The ledger may have learnt of its key only while it waited.
+                sourceOf(first.source().connection(), first.entry()),
+                first.seat(),
+                self.host().monotonicNs(),
+                true));
         ticker.wake();
     }
 }

@@ -5,7 +5,6 @@ import gavel.core.host.Host;
 import gavel.core.host.Mark;
 import gavel.core.host.Self;
 import gavel.core.host.Threshold;
-import gavel.core.host.Timer;
 import gavel.core.room.Source;
 import gavel.protocol.api.Limits;
 import gavel.protocol.api.Reason;
@@ -46,9 +45,6 @@ final class EntryQueue {
     private boolean swamped;
     private int jobs;
 
-    /** Or when the queue was last empty, and so needed no tick. */
-    private long tickedNs;
-
     /** @param onChecked runs after each job */
     EntryQueue(Self self, Digest auction, Suspects suspects, Abreast abreast, Runnable onChecked) {
         this.host = self.host();
@@ -56,22 +52,26 @@ final class EntryQueue {
         this.suspects = suspects;
         this.abreast = abreast;
         this.onChecked = onChecked;
-        this.tickedNs = host.monotonicNs();
     }
 
-    /** @param hadItsTurn whether it has already waited for its turn, here or in another validator's queue */
-    void add(Arrival arrival, boolean hadItsTurn) {
-        int capacity = host.threshold(Threshold.WAITING);
-        tickedNs = isEmpty() ? host.monotonicNs() : tickedNs;
-        if (!unchecked.hasRoomFor(arrival.source(), toCheck(), capacity)) {
+    /** @param placeNs its arrival, or an earlier time if it was held up on its way */
+    void add(Arrival arrival, long placeNs) {
+        add(arrival, it -> unchecked.add(it, placeNs));
+    }
+
+    /** For one that has already waited for its turn, here or in another validator's queue. */
+    void addAside(Arrival arrival) {
+        add(arrival, unchecked::addAside);
+    }
+
+    private void add(Arrival arrival, Consumer<Arrival> inItsPlace) {
+        if (!unchecked.hasRoomFor(arrival.source(), toCheck(), host.threshold(Threshold.WAITING))) {
             host.mark(Mark.FILLED_A_QUEUE);
             refuse(arrival, Busy.CHECK_QUEUE);
         } else if (swamped && arrival.entry().isWithdrawal(0)) {
             withdrawals.add(arrival.source(), arrival);
-        } else if (hadItsTurn) {
-            unchecked.addAside(arrival);
         } else {
-            unchecked.add(arrival);
+            inItsPlace.accept(arrival);
         }
     }
 
@@ -108,7 +108,6 @@ final class EntryQueue {
      * thread has nothing else to do while the tick syncs, and a worker would often end too late for it.
      */
     void checkForTick() {
-        tickedNs = host.monotonicNs();
         long headNs = uncheckedHeadNs();
         List<Arrival> arrivals = toCheck() > 0 && isShortOf(2) ? take(fewestInAJob()) : List.of();
         if (!arrivals.isEmpty()) {
@@ -137,15 +136,12 @@ final class EntryQueue {
         return toCheck() + checked.size();
     }
 
-    boolean isEmpty() {
-        return size() == 0;
+    boolean hasAFullBatch() {
+        return checked.size() >= host.threshold(Threshold.FULL_BATCH);
     }
 
-    /** Sends clients elsewhere when no tick comes, as while a sync does not end. */
-    void expireWithoutTicks() {
-        if (!isEmpty() && host.monotonicNs() - tickedNs > Timer.BATCH_WAIT.ns()) {
-            drain(arrival -> refuse(arrival, Busy.BATCH_WAIT));
-        }
+    boolean isEmpty() {
+        return size() == 0;
     }
 
     /** The next entry whose signature and proof are good. */

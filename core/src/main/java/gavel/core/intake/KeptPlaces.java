@@ -3,14 +3,14 @@ package gavel.core.intake;
 import gavel.core.host.Host;
 import gavel.core.host.Threshold;
 import gavel.core.receipt.ClientRequest;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
- * Entries that were turned away for a lost quorum or a start. When that ends they go ahead of newer ones, since their clients
- * may not be back before the close.
+ * Entries whose clients were sent elsewhere, because this lane was stuck, cut off or starting. When that ends they have their
+ * places again, since their clients may not be back before the close.
  *
- * <p>The clients are not held, because this validator may be cut off alone. Each asks only one validator to keep an entry. If all
- * that it tries did so, their copies would flood the first moments.
+ * <p>It keeps all that were waiting when the trouble began. Of those that come later, it keeps only what a client asks this
+ * one validator to keep. If all that it tries did so, their copies would flood the first moments.
  */
 final class KeptPlaces {
     private final OldestFirst kept = new OldestFirst();
@@ -22,8 +22,7 @@ final class KeptPlaces {
 
     /** Says whether it has kept the entry. The caller still answers its client. */
     boolean keep(Arrival arrival) {
-        boolean keeps = arrival.seat().asksToBeKept()
-                && kept.hasRoomFor(arrival.source(), kept.size(), host.threshold(Threshold.WAITING));
+        boolean keeps = kept.hasRoomFor(arrival.source(), kept.size(), host.threshold(Threshold.WAITING));
         if (keeps) {
             kept.add(arrival);
         }
@@ -34,12 +33,14 @@ final class KeptPlaces {
         return kept.size() == 0;
     }
 
-    /** They come in their order, as if they arrived now. Their true ages would make the lanes wait for each other. */
-    void release(Consumer<Arrival> each) {
+    /** Each comes as if it arrived now, with the time at which it did. */
+    void release(ObjLongConsumer<Arrival> each) {
         long nowNs = host.monotonicNs();
         kept.drain(it -> {
             ClientRequest nobody = new ClientRequest(1, it.source().connection(), _ -> {});
-            each.accept(new Arrival(it.entry(), it.leaf(), it.slot(), it.source(), nobody.seat(0), nowNs, false));
+            each.accept(
+                    new Arrival(it.entry(), it.leaf(), it.slot(), it.source(), nobody.seat(0), nowNs, false),
+                    it.arrivedNs());
         });
     }
 }

@@ -23,15 +23,18 @@ final class OldestFirst {
 
     private static final int MOST_PARTS_FOR_THE_HEAVY = 3 * PARTS_FOR_THE_LIGHT;
 
-    private record Queued(long arrivedNs, long number, Arrival arrival, boolean heavy) implements Comparable<Queued> {
+    private record Queued(long placeNs, long number, Arrival arrival, boolean heavy) implements Comparable<Queued> {
         @Override
         public int compareTo(Queued other) {
-            return Long.signum(arrivedNs == other.arrivedNs ? number - other.number : arrivedNs - other.arrivedNs);
+            return Long.signum(placeNs == other.placeNs ? number - other.number : placeNs - other.placeNs);
         }
     }
 
     /** They are not quite added in order, since connections take turns on the way from the port. */
     private final Queue<Queued> inOrder = new PriorityQueue<>();
+
+    /** Those that were held up before they came here. They say nothing of how far behind this lane is. */
+    private final Queue<Queued> heldUp = new PriorityQueue<>();
 
     /** A forger can make any account heavy, but cannot take the turns of its connections. */
     private final RoundRobin<Source, Arrival> aside = new RoundRobin<>(Source::account);
@@ -43,7 +46,13 @@ final class OldestFirst {
     private int owedToTheHeavy;
 
     void add(Arrival arrival) {
-        inOrder.add(new Queued(arrival.arrivedNs(), added++, arrival, count(arrival) > MOST_OF_A_LIGHT_ACCOUNT));
+        add(arrival, arrival.arrivedNs());
+    }
+
+    /** @param placeNs its arrival, or an earlier time if it was held up on its way */
+    void add(Arrival arrival, long placeNs) {
+        (placeNs == arrival.arrivedNs() ? inOrder : heldUp)
+                .add(new Queued(placeNs, added++, arrival, count(arrival) > MOST_OF_A_LIGHT_ACCOUNT));
     }
 
     /** For one whose turn has already come in another queue. */
@@ -54,12 +63,12 @@ final class OldestFirst {
 
     /** Takes out the next of those that arrived by then. */
     Optional<Arrival> poll(long untilNs) {
-        while (hasHeadBy(untilNs) && inOrder.element().heavy()) {
-            putAside(inOrder.remove().arrival());
+        while (hasHeadBy(untilNs) && earlier().element().heavy()) {
+            putAside(earlier().remove().arrival());
         }
         if (hasHeadBy(untilNs) && (aside.isEmpty() || owedToTheHeavy <= 0)) {
             owedToTheHeavy += Math.min(asideByAccount.size(), MOST_PARTS_FOR_THE_HEAVY);
-            return Optional.of(forget(inOrder.remove().arrival()));
+            return Optional.of(forget(earlier().remove().arrival()));
         }
         if (aside.isEmpty()) {
             return Optional.empty();
@@ -73,8 +82,8 @@ final class OldestFirst {
     void drain(Consumer<Arrival> each) {
         asideByAccount.clear();
         aside.drain(arrival -> each.accept(forget(arrival)));
-        while (!inOrder.isEmpty()) {
-            each.accept(forget(inOrder.remove().arrival()));
+        while (!earlier().isEmpty()) {
+            each.accept(forget(earlier().remove().arrival()));
         }
     }
 
@@ -86,7 +95,7 @@ final class OldestFirst {
     }
 
     int size() {
-        return inOrder.size() + aside.size();
+        return inOrder.size() + heldUp.size() + aside.size();
     }
 
     /** Past {@code capacity}, and up to twice that, there is room only for a sender with less than its equal part of it. */
@@ -95,7 +104,14 @@ final class OldestFirst {
     }
 
     private boolean hasHeadBy(long untilNs) {
-        return !inOrder.isEmpty() && untilNs - inOrder.element().arrival().arrivedNs() >= 0;
+        return !earlier().isEmpty() && untilNs - earlier().element().placeNs() >= 0;
+    }
+
+    /** The queue whose head is next. */
+    private Queue<Queued> earlier() {
+        return heldUp.isEmpty() || (!inOrder.isEmpty() && inOrder.element().compareTo(heldUp.element()) < 0)
+                ? inOrder
+                : heldUp;
     }
 
     private void putAside(Arrival arrival) {

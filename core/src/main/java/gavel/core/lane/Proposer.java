@@ -44,7 +44,7 @@ public final class Proposer {
     private final Stamps<Stamp> recorded = new Stamps<>();
     private final Stamps<Stamp> due = new Stamps<>();
     private final Map<Integer, List<Stamp>> pendingByPeer = new TreeMap<>();
-    private final Deque<Long> uncertifiedSinceNs = new ArrayDeque<>();
+    private final LaneWindow window;
 
     /** From a proposal by this clock to its stamp, so it takes in how far this clock is off. */
     private final RunningMedian toStampNs = new RunningMedian();
@@ -56,6 +56,7 @@ public final class Proposer {
     public Proposer(Self self, Replica replica) {
         this.self = self;
         this.replica = replica;
+        this.window = new LaneWindow(self.host());
         this.askedForVotesNs = self.host().monotonicNs();
         this.id = new LaneId(self.validator(), self.boots().of(self.validator()));
     }
@@ -76,11 +77,14 @@ public final class Proposer {
         return replica.roomLeft(self.validator()) - Math.min(SPARE_ROOM, ShardLimits.entriesPerOwner(self) / 32);
     }
 
-    /** How many entries the next batch may have. */
+    /** How many entries the next batch may have, if the window takes one. */
     public int capacity() {
-        return inFlight() < self.host().threshold(Threshold.BATCHES_IN_FLIGHT)
-                ? Math.clamp(roomLeft(), 0, self.host().threshold(Threshold.FULL_BATCH))
-                : 0;
+        return Math.clamp(roomLeft(), 0, self.host().threshold(Threshold.FULL_BATCH));
+    }
+
+    public LaneWindow window() {
+        window.leave(inFlight());
+        return window;
     }
 
     /**
@@ -88,12 +92,9 @@ public final class Proposer {
      * each such time. When ticks are merely slow, more questions would only slow them further.
      */
     public boolean takeTurnToAskForVotes() {
-        forgetCertified();
         long nowNs = self.host().monotonicNs();
         long patienceNs = 3 * Math.clamp(toCertificateNs.value(), Timer.VOTES_ROUND.ns(), 8 * Timer.VOTES_ROUND.ns());
-        boolean isDue = !uncertifiedSinceNs.isEmpty()
-                && nowNs - uncertifiedSinceNs.getFirst() > patienceNs
-                && nowNs - askedForVotesNs > patienceNs;
+        boolean isDue = window().waitedNs() > patienceNs && nowNs - askedForVotesNs > patienceNs;
         askedForVotesNs = isDue ? nowNs : askedForVotesNs;
         return isDue;
     }
@@ -150,8 +151,7 @@ public final class Proposer {
         top = new Held(batch, batch.id());
         replica.keep(batch, top, tree);
         long nowNs = self.host().monotonicNs();
-        uncertifiedSinceNs.addLast(nowNs);
-        forgetCertified();
+        window.onProposed();
         if (entries.count() > 0) {
             unrecorded.addLast(new Unrecorded(header.number(), wallNs, nowNs));
         }
@@ -192,12 +192,6 @@ public final class Proposer {
         }
         recorded.removeIf(replica.lane(id).recorded()::reaches);
         return isNews;
-    }
-
-    private void forgetCertified() {
-        while (uncertifiedSinceNs.size() > Math.max(0, inFlight())) {
-            uncertifiedSinceNs.removeFirst();
-        }
     }
 
     private int inFlight() {

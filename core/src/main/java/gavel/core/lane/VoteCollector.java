@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class VoteCollector {
     private static final int LISTS_REMEMBERED = Lane.WINDOW / 2;
 
+    /** Of those whose batches still lack a quorum. A slow voter's list comes seconds after those of the quick ones. */
+    private static final int MOST_LISTS_REMEMBERED = 8 * LISTS_REMEMBERED;
+
     /** One batch's votes, by validator. */
     private static final class BatchVotes {
         final BatchId batch;
@@ -45,7 +48,16 @@ public final class VoteCollector {
     }
 
     /** A list, and where it counts. By the time that it is forgotten, looking its batches up would miss the cache. */
-    private record Counted(Votes votes, List<BatchVotes> in) {}
+    private record Counted(Votes votes, List<BatchVotes> in) {
+        boolean hasServed() {
+            for (BatchVotes heard : in) {
+                if (heard.certifiedByNs == Long.MAX_VALUE) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
 
     private final Cluster cluster;
     private final List<Deque<Counted>> remembered = new ArrayList<>();
@@ -75,7 +87,8 @@ public final class VoteCollector {
         Votes votes = withSharedBoots(received);
         int validator = votes.validator();
         Deque<Counted> own = remembered.get(validator);
-        if (own.size() == LISTS_REMEMBERED) {
+        while (own.size() >= MOST_LISTS_REMEMBERED
+                || (own.size() >= LISTS_REMEMBERED && own.getFirst().hasServed())) {
             forget(own.removeFirst());
         }
         Counted counted = new Counted(votes, new ArrayList<>(Votes.MAX_BATCHES));

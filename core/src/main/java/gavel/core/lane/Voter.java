@@ -145,6 +145,22 @@ public final class Voter {
         return List.copyOf(unbacked);
     }
 
+    /** The same for the next decision, if it were made now. */
+    public List<LaneMessage.Height> unbackedAhead() {
+        List<LaneMessage.Height> lacking = new ArrayList<>();
+        for (Lane lane : replica.lanes()) {
+            for (int number = Math.max(of(lane).voted, lane.height()) + 1;
+                    lane.candidate(number).isPresent();
+                    number++) {
+                lane.candidate(number).orElseThrow().header().records().stream()
+                        .filter(record -> !lane.backs(record))
+                        .limit(1)
+                        .forEach(record -> lacking.add(new LaneMessage.Height(lane.id(), record.number())));
+            }
+        }
+        return lacking;
+    }
+
     /** Only while bidding is open here, as it was at {@code wallNs}. Says whether there is anything to {@link #sign}. */
     public boolean decide(long wallNs) {
         long floorNs = replica.votes().floorNs();

@@ -1,7 +1,6 @@
 package gavel.core.receipt;
 
 import gavel.core.host.Self;
-import gavel.core.host.Threshold;
 import gavel.core.host.Timer;
 import gavel.core.lane.Held;
 import gavel.core.lane.Replica;
@@ -10,39 +9,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Judges how well receipts are flowing, from the batches of this process's own lane, and so when to shed load. {@link
- * Receipts} tells it of each batch and asks it how long to wait. Only speed depends on it.
- *
- * <p>The {@link State} is worked out afresh at each question, since mere time can change it. The first row that applies
- * decides.
- *
- * <pre>
- * from              to        when
- * FLOWING, STALLED  CUT_OFF   no quorum is alive, or a batch is out and a quorum has been silent for two usual waits;
- *                             but not just after this process has stood still, when the silence may be its own
- * FLOWING, CUT_OFF  STALLED   the oldest batch that is out has waited too long
- * STALLED, CUT_OFF  FLOWING   neither holds: the oldest batch has its receipts, or the peers are heard again
- * </pre>
- *
- * <p>Apart from the state, it reports the waits to the process's {@link gavel.core.host.Strain}, which holds back share
- * work and lets the port turn away clients that are in a hurry.
+ * Judges how well receipts are flowing, from the batches of this process's own lane. {@link Receipts} tells it of each batch
+ * and asks it how long to wait. It reports the waits to the process's {@link gavel.core.host.Strain}, which holds back share
+ * work. Only speed depends on it.
  */
 public final class Pace {
-    public enum State {
-        /** The lane takes entries. */
-        FLOWING,
-        /** New entries wait in the queue. Those in a batch wait on, since they would wait for it anywhere. */
-        STALLED,
-        /** New entries are refused as {@code no_quorum}, and those in a batch are told to ask elsewhere. */
-        CUT_OFF
-    }
-
-    /**
-     * A batch of this process's own lane that awaits its receipts.
-     *
-     * @param wasAlone whether no earlier one did when it left
-     */
-    record Flight(Held batch, long sinceNs, boolean wasAlone) {}
+    /** A batch of this process's own lane that awaits its receipts. */
+    record Flight(Held batch, long sinceNs) {}
 
     private final Self self;
     private final Replica replica;
@@ -53,7 +26,6 @@ public final class Pace {
     private final RunningMedian tookNs = new RunningMedian();
     private long latestReceiptNs;
     private long latestTookNs;
-    private long aloneTookNs;
     private long syncNs;
 
     /** While looks are due, a late one shows that the process has stood still. */
@@ -69,13 +41,6 @@ public final class Pace {
         this.resumedNs = latestReceiptNs - Timer.PAUSE.ns();
     }
 
-    public State state() {
-        if (isCutOff()) {
-            return State.CUT_OFF;
-        }
-        return isStalled() ? State.STALLED : State.FLOWING;
-    }
-
     /** How long a batch of this lane usually waits for its receipts. Most other waits are multiples of it. */
     public long usualNs() {
         return tookNs.isEmpty()
@@ -89,7 +54,7 @@ public final class Pace {
     }
 
     Flight onProposed(Held batch, long nowNs) {
-        Flight flight = new Flight(batch, nowNs, out.isEmpty());
+        Flight flight = new Flight(batch, nowNs);
         out.addLast(flight);
         return flight;
     }
@@ -103,7 +68,6 @@ public final class Pace {
         latestReceiptNs = self.host().monotonicNs();
         latestTookNs = latestReceiptNs - flight.sinceNs();
         tookNs.add(latestTookNs);
-        aloneTookNs = flight.wasAlone() ? latestTookNs : aloneTookNs;
     }
 
     /** Says true if the caller must now look in each {@link Timer#RECEIPT_LOOK}, until {@link #endLook} says false. */
@@ -146,7 +110,7 @@ public final class Pace {
     }
 
     /** Whether those that this process has not heard for a while, with a batch out, could be a quorum without it. */
-    boolean isCutOff() {
+    public boolean isCutOff() {
         long nowNs = self.host().monotonicNs();
         // What its peers said while it stood still has yet to be read.
         if (looking && (nowNs - lookedNs >= Timer.PAUSE.ns() || nowNs - resumedNs < Timer.PAUSE.ns() / 2)) {
@@ -163,32 +127,14 @@ public final class Pace {
                                 >= self.cluster().quorum());
     }
 
-    /**
-     * Whether the lane has waited too long for its oldest receipt. One that is always slow may wait longer, since that is
-     * most often the network's pace, and its clients would fare no better elsewhere. But on full machines all that it
-     * takes makes the wait longer, until every entry has been copied into other lanes. So it may not with over a batch out,
-     * and past a second only while this process keeps up and a batch alone was slow too.
-     */
-    public boolean isStalled() {
-        long ageNs = oldestAgeNs();
+    /** How long it is since this process last stood still, or was that late with its events. Ask it with a batch out. */
+    public long keptUpNs() {
         long nowNs = self.host().monotonicNs();
-        boolean keepsUp = nowNs - lookedNs < Timer.PAUSE.ns() && nowNs - resumedNs > ageNs;
-        long longestNs = Math.max(Timer.STALL_IF_SLOW.ns(), keepsUp ? 2 * aloneTookNs : 0);
-        return ageNs >= Math.clamp(2 * tookNs.value(), Timer.STALL.ns(), longestNs)
-                || (ageNs >= Timer.STALL.ns() && entriesOut() >= self.host().threshold(Threshold.FULL_BATCH));
-    }
-
-    /** Whether it has been stalled for so long that clients had better try another lane. */
-    public boolean isStuck() {
-        return oldestAgeNs() >= Timer.RECEIPT_WAIT.ns();
+        return nowNs - lookedNs < Timer.PAUSE.ns() ? nowNs - resumedNs : 0;
     }
 
     private long oldestAgeNs() {
         return out.isEmpty() ? 0 : self.host().monotonicNs() - out.getFirst().sinceNs();
-    }
-
-    private int entriesOut() {
-        return out.stream().mapToInt(flight -> flight.batch().header().count()).sum();
     }
 
     private boolean isCertified(Held batch) {

@@ -24,6 +24,7 @@ import static gavel.core.host.Timer.LEADER_WAIT;
 import static gavel.core.host.Timer.LOCKS_WAIT;
 import static gavel.core.host.Timer.LOG_RESEND;
 import static gavel.core.host.Timer.LOG_ROUND;
+import static gavel.core.host.Timer.LONGEST_FLIGHT;
 import static gavel.core.host.Timer.LONGEST_TICK_SPACING;
 import static gavel.core.host.Timer.LONGEST_TURN;
 import static gavel.core.host.Timer.LONGEST_TURN_PAUSE;
@@ -41,7 +42,6 @@ import static gavel.core.host.Timer.REFILL_LINGER;
 import static gavel.core.host.Timer.RETRY_HINT;
 import static gavel.core.host.Timer.SILENCE;
 import static gavel.core.host.Timer.STALL;
-import static gavel.core.host.Timer.STALL_IF_SLOW;
 import static gavel.core.host.Timer.STRAIN;
 import static gavel.core.host.Timer.SWEEP;
 import static gavel.core.host.Timer.TALLY_RETRY;
@@ -113,7 +113,7 @@ class TimerTest {
 
     @Test
     void shareWorkGivesWayBeforeBidsAreRefusedAndRefusalsComeBeforeClientsAreGivenUp() {
-        assertRising(FIRST_GUESS.ms(), STRAIN.ms(), STALL.ms(), STALL_IF_SLOW.ms(), RECEIPT_WAIT.ms());
+        assertRising(FIRST_GUESS.ms(), STRAIN.ms(), STALL.ms(), LONGEST_FLIGHT.ms(), RECEIPT_WAIT.ms());
         assertRising(3 * SLOWEST_TICK_MS, STALL.ms());
     }
 
@@ -124,7 +124,7 @@ class TimerTest {
 
     @Test
     void aSlowTickSendsNoClientElsewhere() {
-        assertRising(SLOWEST_TICK_MS, BATCH_WAIT.ms(), RECEIPT_WAIT.ms() - STALL_IF_SLOW.ms());
+        assertRising(SLOWEST_TICK_MS, BATCH_WAIT.ms(), RECEIPT_WAIT.ms() - STALL.ms());
     }
 
     /** {@code Lookups} dates the batches that it finds back by the longer wait, so that they count as old. */

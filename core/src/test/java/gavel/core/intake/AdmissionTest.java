@@ -115,10 +115,10 @@ class AdmissionTest {
     @Test
     void aLaneWithoutVotesSendsItsClientsElsewhereInTheEnd() {
         Reply reply = bench.submit(bid(1));
-        bench.run(1_500);
+        bench.run(3_000);
         Entries later = bid(1);
         Reply behind = bench.submit(later);
-        bench.run(3_400);
+        bench.run(2_600);
         assertThat(bench.host.take(LaneMessage.Passed.class))
                 .extracting(LaneMessage.Passed::entries)
                 .contains(later);

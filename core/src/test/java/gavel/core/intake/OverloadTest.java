@@ -8,17 +8,14 @@ import static gavel.core.bidding.Batches.first;
 import static gavel.core.bidding.Batches.forged;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.core.bidding.Batches;
 import gavel.core.bidding.Bench;
 import gavel.core.bidding.Reply;
+import gavel.core.host.Timer;
 import gavel.core.message.LaneMessage;
-import gavel.core.receipt.ClientRequest;
-import gavel.core.room.Source;
 import gavel.protocol.bid.Entries;
 import gavel.protocol.lane.Batch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The queues of four validators act as one. A quorum can do without one of them. */
 class OverloadTest {
@@ -85,34 +82,11 @@ class OverloadTest {
     void nothingIsPassedOnWhileTheOthersAreAsFarBehind() {
         stall();
         Reply reply = bench.send(2, bid);
-        while (bench.nowMs() < 4_000) {
+        while (bench.nowMs() < Timer.RECEIPT_WAIT.ms() - 100) {
             tellOfOldBids(2, 3);
         }
         assertThat(bench.host.take(LaneMessage.Passed.class)).isEmpty();
         assertThat(reply.words()).isEmpty();
-    }
-
-    @Test
-    void aQueueThatGetsNoTickSendsItsClientsElsewhere() {
-        EntryQueue queue = new EntryQueue(
-                bench.self, AUCTION, new Suspects(bench.host), new Abreast(bench.self, AUCTION), () -> {});
-        Reply reply = new Reply();
-        queue.add(
-                new Arrival(
-                        bid,
-                        bid.leaf(0),
-                        Batches.slot(bid),
-                        new Source(1, 0),
-                        new ClientRequest(1, 1, reply.answers::add).seat(0),
-                        bench.host.monotonicNs(),
-                        false),
-                false);
-        bench.run(1_950);
-        queue.expireWithoutTicks();
-        assertThat(reply.words()).isEmpty();
-        bench.run(100);
-        queue.expireWithoutTicks();
-        assertThat(reply.words()).containsExactly("busy");
     }
 
     @Test
@@ -124,22 +98,22 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a validator knows when a bid reached it, and not when it was sent",
-            withExceptions = AssertionError.class)
-    void aBidThatWasHeldUpOnItsWayGoesAheadOfALaterOne() {
-        Entries later = bid(2);
-        tellOfOldBids(2, 3);
-        bench.send(2, later);
-        tellOfOldBids(2, 3);
-        bench.send(1, bid);
+    void aBidThatWaitedWhenItsLaneGotStuckStillHasItsPlaceWhenItMovesAgain() {
+        stall();
+        Reply reply = bench.send(2, bid);
+        while (bench.nowMs() < Timer.RECEIPT_WAIT.ms() + 300) {
+            tellOfOldBids(2, 3);
+        }
+        assertThat(reply.words()).containsExactly("pending");
+
+        bench.certify(bench.ownBatches().getFirst(), bench.nowMs());
         bench.runWithPeers(1_200);
-        assertThat(bench.ownEntries()).isEqualTo(all(bid, later));
+        assertThat(bench.ownEntries().only(1)).isEqualTo(bid);
     }
 
     private void stall() {
         bench.submit(bid(2));
-        bench.run(1_100);
+        bench.run(Timer.LONGEST_FLIGHT.ms() + 100);
     }
 
     private void tellOfOldBids(int... peers) {

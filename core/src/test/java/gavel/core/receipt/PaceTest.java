@@ -1,9 +1,6 @@
 package gavel.core.receipt;
 
 import static gavel.core.bidding.Batches.AUCTION;
-import static gavel.core.receipt.Pace.State.CUT_OFF;
-import static gavel.core.receipt.Pace.State.FLOWING;
-import static gavel.core.receipt.Pace.State.STALLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.core.bidding.Batches;
@@ -15,55 +12,21 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Each of the transitions in {@link Pace}'s table. */
 class PaceTest {
     private final Bench bench = new Bench();
     private final Pace pace = new Pace(bench.self, new Replica(bench.self, AUCTION, bench.heap));
 
     @Test
-    void aLaneStallsOnItsOldestBatchAndFlowsWithItsReceipts() {
-        Pace.Flight flight = propose();
-
-        assertThat(stateAfter(590)).isEqualTo(FLOWING);
-        assertThat(stateAfter(20)).isEqualTo(STALLED);
-        acknowledge(flight);
-        assertThat(pace.state()).isEqualTo(FLOWING);
-    }
-
-    @Test
-    void aLaneThatIsAlwaysSlowWaitsLonger() {
-        Pace.Flight first = propose();
-        bench.run(450);
-        acknowledge(first);
-        propose();
-
-        assertThat(stateAfter(890)).isEqualTo(FLOWING);
-        assertThat(stateAfter(20)).isEqualTo(STALLED);
-    }
-
-    @Test
     void silenceCutsOffOnlyWithABatchOutAndOnlyWhileItLasts() {
         bench.inEarshot = List.of();
-        assertThat(stateAfter(200)).isEqualTo(FLOWING);
+        assertThat(isCutOffAfter(200)).isFalse();
 
         propose();
-        assertThat(stateAfter(150)).isEqualTo(FLOWING);
-        assertThat(stateAfter(20)).isEqualTo(CUT_OFF);
+        assertThat(isCutOffAfter(150)).isFalse();
+        assertThat(isCutOffAfter(20)).isTrue();
 
         bench.inEarshot = Bench.PEERS;
-        assertThat(stateAfter(20)).isEqualTo(FLOWING);
-    }
-
-    @Test
-    void aCutOffOutranksAStall() {
-        propose();
-        assertThat(stateAfter(610)).isEqualTo(STALLED);
-
-        bench.inEarshot = List.of();
-        assertThat(stateAfter(170)).isEqualTo(CUT_OFF);
-
-        bench.inEarshot = Bench.PEERS;
-        assertThat(stateAfter(20)).isEqualTo(STALLED);
+        assertThat(isCutOffAfter(20)).isFalse();
     }
 
     @Test
@@ -72,7 +35,7 @@ class PaceTest {
         assertThat(pace.startLooking(bench.host.monotonicNs())).isTrue();
         bench.host.standStillMs(300);
 
-        assertThat(pace.state()).isEqualTo(FLOWING);
+        assertThat(pace.isCutOff()).isFalse();
     }
 
     @Test
@@ -93,13 +56,8 @@ class PaceTest {
         return pace.onProposed(new Held(batch, batch.id()), bench.host.monotonicNs());
     }
 
-    private void acknowledge(Pace.Flight flight) {
-        pace.onWaitEnded(flight);
-        pace.onReceipts(flight);
-    }
-
-    private Pace.State stateAfter(long ms) {
+    private boolean isCutOffAfter(long ms) {
         bench.run(ms);
-        return pace.state();
+        return pace.isCutOff();
     }
 }

@@ -78,10 +78,10 @@ class TimelyReceiptsTest {
         assertThatItProposesNoMore();
     }
 
-    /** Its peers get through two batches in the time that it makes three, so each that it adds makes the wait longer. */
+    /** Its peers get through one batch in the time that it makes three, so each that it adds makes the wait longer. */
     @Test
     void aLaneWhoseReceiptsComeEverLaterHoldsBidsBack() {
-        List<Reply> replies = bidEvery200Ms(batch -> 400 + 100 * batch);
+        List<Reply> replies = bidEvery200Ms(batch -> 400 + 400 * batch);
 
         assertThat(replies.subList(0, 5)).allMatch(reply -> reply.words().equals(List.of("receipt")));
         assertThat(bench.ownEntries().count()).isLessThan(replies.size());
@@ -116,7 +116,7 @@ class TimelyReceiptsTest {
     }
 
     @Test
-    void aSlowLaneThatMovesTakesNoMoreWhileItHasAFullBatchOut() {
+    void aSlowLaneThatMovesGoesOnThoughItHasAFullBatchOut() {
         bench.send(1, bid);
         bench.run(TICK_MS);
         Batch first = bench.ownBatches().getFirst();
@@ -128,7 +128,10 @@ class TimelyReceiptsTest {
         bench.ack(first, 40, 2, 3, 4);
         assertThat(bench.ownEntries().count()).isGreaterThan(Threshold.FULL_BATCH.standard());
 
-        assertThatItProposesNoMore();
+        Entries next = bid(0);
+        bench.send(2, next);
+        bench.run(2 * TICK_MS);
+        assertThat(bench.ownBatches().getLast().entries()).isEqualTo(next);
     }
 
     private void assertThatItProposesNoMore() {

@@ -119,7 +119,7 @@ public final class ReadBudget implements AutoCloseable {
     private final class Share implements Executor {
         private final Executor threads;
         private final Queue<Runnable> waiting = new ArrayDeque<>();
-        private double creditNs = MOST_SAVED_NS;
+        private double creditNs = (double) MOST_SAVED_NS;
         private long earnedAtNs = clock.nowNs();
 
         /** Both are of the present period. */
@@ -174,13 +174,13 @@ public final class ReadBudget implements AutoCloseable {
         private void charge(long workNs) {
             synchronized (ReadBudget.this) {
                 spentNs += workNs;
-                creditNs = Math.max(creditNs - workNs, -MOST_OWED_NS);
+                creditNs = Math.max(creditNs - (double) workNs, (double) -MOST_OWED_NS);
             }
         }
 
         private void earn(long nowNs) {
             if (nowNs != earnedAtNs) {
-                creditNs = Math.min(creditNs + coresPerShare * (nowNs - earnedAtNs), MOST_SAVED_NS);
+                creditNs = Math.min(creditNs + coresPerShare * (double) (nowNs - earnedAtNs), (double) MOST_SAVED_NS);
                 earnedAtNs = nowNs;
             }
         }

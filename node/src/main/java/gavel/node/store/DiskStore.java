@@ -35,6 +35,7 @@ public final class DiskStore implements Store, AutoCloseable {
     /** But not at once, since a tick's own batches are followed by their sync and would then take two writes. */
     private static final long WRITE_AHEAD_AFTER_MS = 2;
 
+    private static final long SLOW_SYNC_NS = Duration.ofMillis(100).toNanos();
     private static final int OVERHEAD_BYTES = 64;
 
     /** Longer than a write waits in a rush for the tables to catch up with the log. */
@@ -59,6 +60,9 @@ public final class DiskStore implements Store, AutoCloseable {
     private final Thread writer;
     private long queuedBytes;
     private int syncsQueued;
+
+    /** For the writer alone. */
+    private long latestSyncNs;
     /** How much must be queued to wake the writer, if no sync is asked for. */
     private long wakingBytes;
 
@@ -211,6 +215,7 @@ public final class DiskStore implements Store, AutoCloseable {
 
     /** Empty if the store has stopped, or if there is time to grow the log. */
     private synchronized List<Step> nextGroup() {
+        waitForMoreAfterASlowSync();
         lingerUntil(WRITE_AHEAD_BYTES, LINGER_MS);
         lingerUntil(MAX_GROUP_BYTES, WRITE_AHEAD_AFTER_MS);
         wakingBytes = 0;
@@ -227,6 +232,16 @@ public final class DiskStore implements Store, AutoCloseable {
         queuedBytes -= bytes;
         notifyAll();
         return group;
+    }
+
+    /** The next tick asks for its sync just after the last one ends. If it missed this group, it would wait for two. */
+    private synchronized void waitForMoreAfterASlowSync() {
+        long untilNs =
+                System.nanoTime() + (latestSyncNs > SLOW_SYNC_NS ? Math.min(latestSyncNs, STALLED.toNanos()) / 20 : 0);
+        latestSyncNs = 0;
+        while (untilNs - System.nanoTime() > 0 && !stopped) {
+            await(1);
+        }
     }
 
     private synchronized void lingerUntil(long bytes, long mostMs) {
@@ -276,6 +291,7 @@ public final class DiskStore implements Store, AutoCloseable {
                 onSyncNs.accept(syncedNs - startNs);
                 core.execute(runActions);
             });
+            latestSyncNs = clockNs.getAsLong() - startNs;
         } else {
             core.execute(runActions);
         }

@@ -247,11 +247,20 @@ final class Boot implements Host, Store {
             }
             disk.sync(written);
             actions.forEach(this::run);
-            syncing = false;
-            if (!awaitingSync.isEmpty()) {
-                sync();
+            if (machine.extraSyncNs() == 0) {
+                syncWhatWaits();
+            } else {
+                // As the real store does after a slow sync, so that the next tick's is in the group.
+                agenda.after(machine.extraSyncNs() / 20, this::syncWhatWaits);
             }
         });
+    }
+
+    private void syncWhatWaits() {
+        syncing = false;
+        if (!awaitingSync.isEmpty()) {
+            sync();
+        }
     }
 
     private void afterJobTime(Runnable action) {

@@ -1,0 +1,66 @@
+package gavel.core.lane;
+
+import gavel.core.host.Host;
+import gavel.core.host.Threshold;
+import gavel.core.host.Timer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The batches that an owner has out without certificates. It is the one brake on a lane, and only speed depends on it.
+ *
+ * <p>A slow disk, network or voter carries as much as ever, only later. So a lane goes on through rounds of seconds, in
+ * fewer and larger batches. It stops early only if its own process is short of time, since each further entry then makes
+ * the round longer still, and had better wait in the queue or go to another lane.
+ */
+public final class LaneWindow {
+    /** While rounds are slow, a lane makes about so many batches in each, so that it never has to wait for a whole round. */
+    private static final int BATCHES_IN_A_SLOW_ROUND = 4;
+
+    private final Host host;
+
+    /** When each was proposed, the oldest first. */
+    private final Deque<Long> outSinceNs = new ArrayDeque<>();
+
+    LaneWindow(Host host) {
+        this.host = host;
+    }
+
+    /** How long the lowest of them has been out. */
+    public long waitedNs() {
+        return outSinceNs.isEmpty() ? 0 : host.monotonicNs() - outSinceNs.getFirst();
+    }
+
+    /** Whether it has waited so long that clients had better try another lane. */
+    public boolean isStuck() {
+        return waitedNs() >= Timer.RECEIPT_WAIT.ns();
+    }
+
+    /**
+     * Whether it takes no entries until more certificates come.
+     *
+     * @param keptUpNs how long it is since this process last fell behind
+     */
+    public boolean isFull(long keptUpNs) {
+        long waitedNs = waitedNs();
+        return outSinceNs.size() >= host.threshold(Threshold.BATCHES_IN_FLIGHT)
+                || waitedNs >= (keptUpNs > waitedNs ? Timer.LONGEST_FLIGHT.ns() : Timer.STALL.ns());
+    }
+
+    /** Whether a batch that is not full is worth one of the places that are left. */
+    public boolean takesASmallBatch() {
+        return outSinceNs.size() <= host.threshold(Threshold.BATCHES_IN_FLIGHT) / 2
+                || host.monotonicNs() - outSinceNs.getLast() >= waitedNs() / BATCHES_IN_A_SLOW_ROUND;
+    }
+
+    void onProposed() {
+        outSinceNs.addLast(host.monotonicNs());
+    }
+
+    /** All but so many of the latest batches have certificates. */
+    void leave(int uncertified) {
+        while (outSinceNs.size() > Math.max(0, uncertified)) {
+            outSinceNs.removeFirst();
+        }
+    }
+}
