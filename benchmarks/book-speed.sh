@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Times whole books of megawatt bids, through each interface, on four validators on this machine. PYTHON needs httpx.
-# Arguments: rows in a book (10000), and books from the program (5). Build first, with ./gavel --version.
+# Arguments: rows in a book (10000), books from the program (5), and books from Python (10). Build first, with ./gavel --version.
 set -euo pipefail
 shopt -s inherit_errexit
 rows=${1:-10000}
 books=${2:-5}
+from_python=${3:-10}
 root=$(cd "$(dirname "$0")/.." && pwd)
 installed=${GAVEL_INSTALLED:-$root/target/gavel}
 work=$(mktemp -d)
@@ -22,7 +23,7 @@ trap '[[ -z ${desk:-} ]] || kill $desk; gavel cluster down >/dev/null; rm -r "$w
   done
   printf '%s\n' account,amount {warm,program,command,desk},1000000000 >funds.csv
   gavel exchange credit funds.csv --reference funds
-  printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "desk,$((rows * 7))" "command,$((rows * 4))" >allowances.csv
+  printf '%s\n' account,bids "program,$((rows * (books + 2)))" warm,40000 "desk,$((rows * (from_python + 12)))" "command,$((rows * 4))" >allowances.csv
   gavel exchange allow allowances.csv
   printf '%s\n' lot,quantity lot-{0..1999},500 >lots.csv
   gavel exchange list lots.csv --name day --close +1h --collateral limit
@@ -51,4 +52,6 @@ echo "command line after the program's books, ms: $(from_command_line program)"
 "$installed/bin/gavel" desk --account desk --json >desk.json &
 desk=$!
 until grep -q address desk.json; do kill -0 $desk; sleep 0.2; done
-PYTHONPATH=$root/python/src "${PYTHON:-python3}" -B "$root/benchmarks/book-speed.py" "$(grep -o 'http[^"]*' desk.json)" day "$rows" 3
+# A desk is started before it is needed.
+sleep 10
+PYTHONPATH=$root/python/src "${PYTHON:-python3}" -B "$root/benchmarks/book-speed.py" "$(grep -o 'http[^"]*' desk.json)" day "$rows" "$from_python"
